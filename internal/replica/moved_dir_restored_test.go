@@ -70,3 +70,24 @@ func TestARefillLeavesWhatTheDeleterDeletedAfterTheDirectory(t *testing.T) {
 		}
 	}
 }
+
+// The restore takes back the whole sweep, as a refill would. But a user has asked for it.
+func TestTheMoverLeavesWhatAUserHasRestored(t *testing.T) {
+	w, n := newWorld(t, "mover", "deleter")
+	mover, deleter := n[0], n[1]
+	mover.put("old/report", []byte("first"))
+	mover.put("old/other", []byte("other"))
+	w.run(time.Minute)
+	deleter.remove("old/report")
+	w.run(time.Second)
+	w.isolate(mover)
+	mover.move("old", "new")
+	deleter.plan(func(p *folder.Plan) error { return p.Remove("old", true) })
+	deleter.plan(func(p *folder.Plan) error { return p.Restore("old", "") })
+	deleter.wantFile("old/report", []byte("first"))
+	w.connectAll()
+	w.run(time.Minute)
+	for _, d := range n {
+		d.wantFile("new/report", []byte("first"))
+	}
+}
