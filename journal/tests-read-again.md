@@ -3,7 +3,7 @@
 A change to a test, a check or an excuse needs a reader who did not write it. The test must be as strict about the user's data as before, or follow from one of the new rules.
 A model read the whole difference from release 0.3.1 (1f58a3c9), and not the authors' lists, which lacked three of the changes below. Tests that only gained checks are left out.
 
-**The last commit covered is 6715fb8a.** The cut of old releases, 555aa0dd, had another reader.
+**The last commit covered is c840644d.** The cut of old releases, 555aa0dd, had another reader.
 
 ## The simulators
 
@@ -13,9 +13,10 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | sim: `broughtBackThenLost` | A new excuse for an undo's file. | Stands. Two or more devices had the bytes, and each has lost its disk since. |
 | sim: `whyLostBeforeItsReceipt` | An import that is never called synced is excused. | Stands. It excuses a verdict that is withheld, and each file is still judged. |
 | sim: `handingOnNeeds` | What follows a waived version need not show if one under that waits. | Stands. What must not show, and the check of each owed save, are as they were. |
-| sim: `contentsLeftBy` | A discard excused all whose bytes the removed device had ever deposited. | **Tightened.** That took in members' saves, which a discard must keep, and so did the older excuse for headers. Now only former members' versions count. |
+| sim: `contentsLeftBy` | A discard excused all whose bytes the removed device had ever deposited. | **Tightened.** That took in members' saves, which a discard must keep, and so did the older excuse for headers. Now only former members' versions count. 1,464 schedules of `half-told-hard` and a sweep of 3,900 passed so. |
 | sim: `whyRefilled`, a rival edit | The directory may have gone with a rival of the edit. | Stands. It must be a successor of the same version. |
 | sim: `whyRefilled`, any device | A device other than the mover may put back what the directory's deletion took. Not listed. | Stands, and **has a doctored record now.** It does not excuse the fault [below](#found-by-reading). |
+| sim: `struckWithItsFile` | A new excuse for a change of mode that was struck. | Stands. Its device never had the bytes, and they cannot have seemed synced. |
 | sim: `thaw`, `dialAll` | The replica drops its sessions at a waking, where the simulator did. | Stands. More of the product is played. |
 | sim: `Sweep` | Every tenth seed plays three more scenes. | Stricter, and no seed shifts. |
 | foldersim: `sides`, `inspect` | What is named incomplete counts as no state. Not listed. | Follows from the rule. **Tightened:** any name with the mark was passed over, but only one that ended with it needed a lost device. |
@@ -33,6 +34,8 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | mount: `TestOneDevicesOwnWorkMakesNoCopies`; migration: `TestANewDeviceWaitsForNoCarrierThatHasExpired` | They purge, in place of zero days. | Follows from the floor. |
 | mount: the four tests of a move over another device's file | They expect a copy of the unread file. | Stricter. |
 | mount: `TestABackupUnderAnyNameIsNoReading`, `TestChangesToAUnitWaitForItsProgram` | The copy may be beside the bundle. The writer reads the file itself. | Follows from the rule for unread bytes. Each case has its own directory. |
+| mount: `TestAnotherDevicesGitLeavesTheLockAlone` | Its edit has another size. | Stands. Git itself hid the edit, and the check is the same. |
+| The cases `c6-zero-days` and `edit-misses-rename-over-a-file` | They are [retired](retired-cases.md). | Follows from the rules. Each expected data to go that now stays. |
 | mount: `TestRandomOperations` and its variant | They fsync a new open file before `sync`. | Stands. It may be half of a rewrite, which has a test of its own. |
 | replica: `TestAStateThatHasLostAFileEndsNoOther` | It expects one side, not two, and had stopped checking its name. Not listed. | The torn side has nothing of its own, so it may go. **Tightened:** the sound one has the name. |
 | replica: eight tests that need history gone while a member is away | They expire it directly. | Follows from the floor. The assertions are the same. |
@@ -45,10 +48,11 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | migration: `TestALateUpgradeBringsNoDeletedUnitBack` | It was expected to fail. It now runs always, and waits for the result. | Stricter. The unit may still show for a moment. |
 | locking: `TestHasItBeenUnlockedSince` | It waits while the answer is `unknown`. | Stands. It still needs `yes`, and fails on `no`. |
 | locking: `TestTheLastReleaseGoesOnAcrossRotations` | Its second admin runs 0.3.1. | Follows from the cut. |
-| Four tests of warnings about an only copy | They turn the depot off. | Stands. `TestEveryEvictionSaysWhatBecomesOfDepositedWork` has the other case. |
+| Five tests of warnings about an only copy | They turn the depot off. | Stands. `TestEveryEvictionSaysWhatBecomesOfDepositedWork` has the other case. |
 | admin: two tests of circles at emptied hubs | A circle that no list has is refused until it is enrolled again. | Stands. It shuts more out, and no file is at stake. It needs its upgrade step. |
 | admin: `TestARolloutIsListedInBatches` | Each sign-on is listed before its answer. | Stricter. The bound on notices is given up, as a cost. |
 | depot: `TestADepotThatIsOffStillErases` | It expects `Shut`. | Stricter: devices then give up nothing. |
+| device: `newNode` | Each has its own loopback address. | No check changes. |
 | wine: `retries` | An install on a taken port fails and names it. | Stricter. |
 | Wording, arguments and fields, in some others | | No check changes. |
 
@@ -64,11 +68,15 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 
 ## Deleted scripts
 
-Each of the 25 has a Go test in the commit that deleted it, or in the one before. Two differ from their scripts.
+Each of the 26 has a Go test in the commit that deleted it, or in the one before. Two differ from their scripts.
 Both scripts of a restore in a new circle now meet a refusal (`TestRestoreGoesBackToNoTimeInAnotherCircle`).
 The restored home with no UDP is tested only by the length of its wait, and not on real processes.
 
 ## Found by reading
 
-**A refill by a third device brings back a deleted file.** One device deletes a file, and all have that. A second moves the directory, and the first deletes it apart.
-If the mover is then off, the file comes back for good, provided that it went in the same sweep as the directory: within ten seconds, or a minute for one program. Release 0.3.1 leaves it deleted. Nothing is lost.
+**A refill by a third device brought back a deleted file.** One device deletes a file, and all have that. A second moves the directory, and the first deletes it apart.
+If the mover was then off, the file came back for good, provided that it went in the same sweep as the directory. Release 0.3.1 leaves it deleted.
+The mover [now deletes it again](refill-by-any-device.md), except in a unit.
+
+**That fix deleted a file which a user had restored.** If the deleter ran `restore` on the directory before it heard of the move, the mover took that for a refill, and the file went back to history.
+A refill follows from the move, so the mover now leaves any restore that does not: `TestTheMoverLeavesWhatAUserHasRestored`. No release had this fault.
