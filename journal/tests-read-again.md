@@ -3,7 +3,7 @@
 A change to a test, a check or an excuse needs a reader who did not write it. The test must be as strict about the user's data as before, or follow from one of the new rules.
 A model read the whole difference from release 0.3.1 (1f58a3c9), and not the authors' lists, which lacked three of the changes below. Tests that only gained checks are left out.
 
-**The last commit covered is c840644d.** The cut of old releases, 555aa0dd, had another reader.
+**The last commit covered is f84d5f40.** The cut of old releases, 555aa0dd, had another reader. Nobody else has ruled on the reader's own changes, but for the one to a discard.
 
 ## The simulators
 
@@ -14,6 +14,7 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | sim: `whyLostBeforeItsReceipt` | An import that is never called synced is excused. | Stands. It excuses a verdict that is withheld, and each file is still judged. |
 | sim: `handingOnNeeds` | What follows a waived version need not show if one under that waits. | Stands. What must not show, and the check of each owed save, are as they were. |
 | sim: `contentsLeftBy` | A discard excused all whose bytes the removed device had ever deposited. | **Tightened.** That took in members' saves, which a discard must keep, and so did the older excuse for headers. Now only former members' versions count. 1,464 schedules of `half-told-hard` and a sweep of 3,900 passed so. |
+| sim: a discard after a rejoin | The removed device's own versions count, though its key is a member again. | Stands: they are what the owner discards. The tightening above had missed that, and failed the scene `stolen-key-returns`, which had not been run with it. |
 | sim: `whyRefilled`, a rival edit | The directory may have gone with a rival of the edit. | Stands. It must be a successor of the same version. |
 | sim: `whyRefilled`, any device | A device other than the mover may put back what the directory's deletion took. Not listed. | Stands, and **has a doctored record now.** It does not excuse the fault [below](#found-by-reading). |
 | sim: `struckWithItsFile` | A new excuse for a change of mode that was struck. | Stands. Its device never had the bytes, and they cannot have seemed synced. |
@@ -21,6 +22,7 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | sim: `Sweep` | Every tenth seed plays three more scenes. | Stricter, and no seed shifts. |
 | foldersim: `sides`, `inspect` | What is named incomplete counts as no state. Not listed. | Follows from the rule. **Tightened:** any name with the mark was passed over, but only one that ended with it needed a lost device. |
 | foldersim: `rearrange` | It does nothing to a name that only a hold had kept. | Stands. It is no check. |
+| foldersim: `carryOnly` | The mover does no chores as it hands on its move. | Stands. It makes sure that another device must refill. |
 | foldersim: `lacksOnlyDeleted` | The excuse is gone. | Stricter. |
 | foldersim: `robbed.approve` | A directory that is listed as removed may be there, unless it is empty. | Stands. Another can take its name, and each listed file is judged. |
 | foldersim: `robbed.work` | The move of a directory gives up no earlier text. | Stricter. |
@@ -40,6 +42,7 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | replica: `TestAStateThatHasLostAFileEndsNoOther` | It expects one side, not two, and had stopped checking its name. Not listed. | The torn side has nothing of its own, so it may go. **Tightened:** the sound one has the name. |
 | replica: eight tests that need history gone while a member is away | They expire it directly. | Follows from the floor. The assertions are the same. |
 | replica: `TestLoneDeviceWaitsToBeDialledOnlyIfItIsACopy` | It waits 33 s. | Stricter. |
+| replica: `TestPartIsAllThereIsOnceTheRestIsLost` | It has two devices, not three. | Follows from the rule. With a third away, the part is now refused, which has tests of its own. |
 | replica: the tests' `read` | It asks for a part's later state, as readers do. | Stands. |
 | e2e: `TestZeroDaysKeepsNoHistory`, `TestSizesAndPinsOutlastTheFlagsAndTheStore` | A day stays unless it is purged. The setting that lasts is a size. | Follows from the floor. The space must still come back. |
 | e2e: `TestGetKeepsEditsThatWereNeverPut` | An unknown local file is kept. | Stricter. |
@@ -53,6 +56,7 @@ A model read the whole difference from release 0.3.1 (1f58a3c9), and not the aut
 | admin: `TestARolloutIsListedInBatches` | Each sign-on is listed before its answer. | Stricter. The bound on notices is given up, as a cost. |
 | depot: `TestADepotThatIsOffStillErases` | It expects `Shut`. | Stricter: devices then give up nothing. |
 | device: `newNode` | Each has its own loopback address. | No check changes. |
+| web: `TestAnswersGivenAtHubsThatAreApartReadCrossed` | A refusal at one of two hubs reads as unconfirmed. | Stricter. That refusal does lose to the approval. |
 | wine: `retries` | An install on a taken port fails and names it. | Stricter. |
 | Wording, arguments and fields, in some others | | No check changes. |
 
