@@ -10,7 +10,7 @@ No new loss, leak or race.
 | Fault | New since 0.3.1? | State |
 |---|---|---|
 | `ls` failed with "catching up" beside an outgrown part, while over 128 saves were waiting | Yes | [Fixed](bugs/listing-fails-beside-a-part.md) |
-| After the depot is turned off, `sync` can keep exiting 3 | Yes, as a stall | Open, with a script |
+| After the depot is turned off, `sync` can keep exiting 3 | Yes, as a stall | [Fixed](bugs/sync-stalls-after-the-depot-is-turned-off.md) |
 | A part is given as the file once its author is evicted, though a member that is away has the rest | No: the fix for parts leaves it | [Fixed](parts.md#an-evicted-author) |
 
 **The depot that is off.** With a size of 0 a keeper refuses the other keepers' parcels too. If they differ then, a poll is never answered, or the listing stays partial,

@@ -45,6 +45,22 @@ One run of each, with real processes on a busy machine.
 
 The second is too small a sample to prove anything about the silent five in 1,667.
 
+## When the size falls
+
+The rule assumed that a keeper can always take what another has. After `--depot-size 0` it could not, nor after a fall to less than one waiting parcel, so keepers that differed then stayed so, and `sync` stalled.
+
+| Option | Why not |
+|---|---|
+| Call such a keeper "not asked" | `sync` would again pass without a deposited save. |
+| No bound between keepers but the disk | One faulty keeper could fill the others. |
+| Always the default size between keepers | A keeper that only collects would never drop what has two copies, and would grow to 10 GB under a size of 3 MB. |
+| Remember the last size | It needs a stored field, which an emptied hub lacks. |
+| The size first, and the default's room for a parcel that still does not fit | Chosen. |
+
+Members' deposits, and chunks sent ahead of their parcel, keep to the size. So keepers exceed it only by what the others had taken.
+Two stalls remain, by reading, and in both `sync` fails and says why: a hub of 0.3.1 still refuses, and so does one that would hold over 10 GB with only one copy, until members collect some.
+A depot that is turned off with more than 10 GB may drop parcels that have two copies, as a full one does.
+
 ## Cost
 
 Two visits between keepers for each such `sync`, and one more round trip to the farthest of them. A keeper that has just frozen holds it up until it counts as silent.

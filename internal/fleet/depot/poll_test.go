@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/rules/parcel"
 	"lockbox/test/parceltest"
 )
@@ -60,6 +61,39 @@ func TestAPollSaysThatAKeeperCouldNotBeAsked(t *testing.T) {
 					if short, _ := w.poll(t, c, number+1); !short {
 						t.Error("the answer is not short")
 					}
+				}
+			})
+		})
+	}
+}
+
+func TestAPollBringsWhatWasDepositedBeforeTheSizeFell(t *testing.T) {
+	for name, now := range map[string]struct {
+		size    int64
+		refusal parcel.Code
+	}{"off": {0, parcel.Off}, "too small": {large * chunkSize / 2, parcel.Full}} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, func(t *testing.T, w *world) {
+				far, near := w.Hubs[0], w.Hubs[1]
+				d := &tightDisk{Dir: near.Disk.(disk.Dir), under: "depot"}
+				w.restart(near, func() { near.Disk = d })
+				first := w.save(near, 1)
+				w.Pass(time.Second)
+				d.tight.Store(true) // So the keepers differ as the size falls.
+				small, big := w.save(far, 1), w.save(far, large)
+				w.Check(w.Admin.Operator.SetDepotSize(t.Context(), now.size))
+				w.Pass(5 * time.Second)
+				w.holds(near, first)
+				d.tight.Store(false)
+
+				c := w.call(near, w.b)
+				defer time.AfterFunc(10*time.Minute, c.Close).Stop()
+				if short, listed := w.poll(t, c, 1); short || listed != 3 || c.Partial.Load() {
+					t.Errorf("after a poll it lists %d of 3 parcels, as short: %t, as partial: %t", listed, short, c.Partial.Load())
+				}
+				w.holds(near, first, small, big)
+				if _, err := w.try(near, 1); !refused(err, now.refusal) {
+					t.Errorf("a new deposit gets %v", err)
 				}
 			})
 		})

@@ -96,6 +96,8 @@ type arrival struct {
 	time     int64
 	receipts []parcel.Receipt
 	baseOnly bool // it has no slips, and is wanted for its chunks
+	// deposited says that it comes from another keeper.
+	deposited bool
 }
 
 // A gatherer puts together the frames of one parcel after another.
@@ -167,7 +169,7 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 		e.holders = append(e.holders, h)
 	}
 	if old := b.parcels[e.id]; old == nil || old.place.lost() {
-		u := new(upload)
+		u := &upload{deposited: a.deposited}
 		b.claim(u, a.Chunks...)
 		// Notes are few, and must pass a full depot, or no member would hear what the others have.
 		if code := b.room(len(a.Data), false, u); code == parcel.Off || code != 0 && (!e.note || b.weight > 2*b.maxWeight()) {

@@ -46,7 +46,7 @@ type Collector struct {
 
 // Collect starts a visit. The cursor is from the last whole one on that lane, or zero.
 func Collect(cursor parcel.Cursor, bulk bool) *Collector {
-	return &Collector{cursor: cursor, bulk: bulk, upload: new(upload)}
+	return &Collector{cursor: cursor, bulk: bulk, upload: &upload{deposited: true}}
 }
 
 // Over reports whether the visit's last frame has been returned.
@@ -190,7 +190,7 @@ func (b *Book) needs(theirs *parcel.Entry) bool {
 func (c *Collector) ask(b *Book) {
 	if len(c.wanted) == 0 && len(c.ahead) > 0 {
 		c.lacking = slices.DeleteFunc(c.ahead, func(id content.ChunkID) bool { return !b.lacks(id) })
-		c.ahead, c.spare = nil, true
+		c.ahead, c.spare, c.upload.deposited = nil, true, false
 		return
 	}
 	n := 0
@@ -223,6 +223,7 @@ func (c *Collector) arrive(b *Book, a *arrival) {
 	}
 	a.Data = slices.Clone(a.Data) // The shell may read the next frame into the same buffer.
 	a.time, a.receipts, a.baseOnly = listed.Time, listed.Receipts, listed.Base || len(a.Slips) == 0
+	a.deposited = true
 	b.claim(c.upload, a.Chunks...)
 	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, b.offer(a.Chunks...)...)
 	for _, id := range b.missingBases(a) {

@@ -16,6 +16,8 @@ const uploadPause = 30 * time.Second
 type upload struct {
 	active int64 // when it last brought one
 	swept  int64 // when it last looked for room
+	// deposited says that another keeper has already taken those parcels.
+	deposited bool
 }
 
 // claim makes those of some chunks that are here part of an upload.
