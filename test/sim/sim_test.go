@@ -56,6 +56,10 @@ func TestSchedulesInWhichAParcelStayed(t *testing.T) {
 	}
 }
 
+func TestARehearsalTakesACheckpointWhileACommitIsDue(t *testing.T) {
+	sweep(t, Sweep{First: 8200004231, Seeds: 1})
+}
+
 func TestReplayIsExact(t *testing.T) {
 	for seed := range uint64(12) {
 		first, again := Run(Schedule{Seed: seed}, nil), Run(Schedule{Seed: seed}, io.Discard)

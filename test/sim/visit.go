@@ -80,7 +80,7 @@ func (v *visit) hangUp() {
 // call is process.do for the session, which may install a checkpoint on its urgent lane.
 func (v *visit) call(l lane.Lane, f func()) {
 	holds := claim(0)
-	if l == lane.Urgent && v.w.climate.checkpointAfter > 0 {
+	if l == lane.Urgent && (v.w.climate.checkpointAfter > 0 || v.w.rehearsal) { // A rehearsal inherits checkpoints.
 		holds = claimStore
 	}
 	v.do(0, holds, func() {
