@@ -1,6 +1,8 @@
 package foldersim
 
 import (
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,7 +17,7 @@ func TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft(t *testing.T) {
 			pastScene(t, 2, func(_ int, cfg *replica.Config) { cfg.Retention.Bytes = 1 }, func(s past, a, b, _ *device) {
 				s.conflict(a, b)
 				then, sides := s.moment()
-				for name := range sides {
+				for _, name := range slices.Sorted(maps.Keys(sides)) { // The copy goes first, or history keeps the other side.
 					if name != unitName || leaves == 0 {
 						s.remove(a, name)
 					}
