@@ -17,7 +17,8 @@ import (
 func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Write, err error) {
 	var data []byte
 	var from *text
-	if before := w.ledger.texts[old.Sum]; old.Size > 100<<10 && before != nil && !w.oneIn(3) {
+	before := w.ledger.texts[old.Sum]
+	if old.Size > 100<<10 && before != nil && !w.oneIn(3) {
 		data, from = bytes.Clone(before.data), before
 	} else {
 		size, hole := 30+w.rng.IntN(300), 0
@@ -35,6 +36,9 @@ func (w *world) compose(lease *replica.Lease, old content.Ref) (write folder.Wri
 	if write.Content, write.Key, err = w.codec.Write(stage, bytes.NewReader(data), old); err == nil {
 		err = stage.flush(write.Content)
 	}
+	if stage.reused { // Even unrelated texts have some bytes in common.
+		from = before
+	}
 	w.ledger.addText(data, write.Content, from)
 	return write, err
 }
@@ -45,6 +49,8 @@ type staging struct {
 	lease  *replica.Lease
 	mu     sync.Mutex
 	chunks map[content.ChunkID][]byte
+	// reused is set once flush has met a chunk that the write kept from the old content.
+	reused bool
 }
 
 func newStaging(lease *replica.Lease) *staging {
@@ -70,6 +76,7 @@ func (s *staging) Put(id content.ChunkID, sealed []byte) error {
 func (s *staging) flush(ref content.Ref) error {
 	sealed, ok := s.chunks[ref.ID]
 	if !ok {
+		s.reused = s.reused || ref.Stored()
 		return nil
 	}
 	if ref.Level > 0 {
