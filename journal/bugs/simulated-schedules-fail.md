@@ -7,6 +7,22 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 
 ## Open
 
+These are from the sweep that began at 8200000000, and all repeat at d1beeee8 but where it says otherwise. None has had a fix with a test.
+
+| Seed | Fails with | Cause | Proposed fix |
+|---|---|---|---|
+| 8200001346 | **A deposited save is gone** | The product. d0 deposits an edit as a difference from a version that d1 has, and loses its disk. d1, with a full disk, deletes the file. It wakes 31 days later, and seems to free the base before it has read the depot's listing. | Deposit a save with one copy whole. Or free no history until every listed label is read, and pin their bases. Neither was tried. |
+| 8200001479 | **A false mark of synced** | The product. A version loses its bytes in a power cut, and settles under another's deletion. `noteHeaders` records it as firm, without that deletion, which was never reported. After a restart `heedRecord` finds no successor. | Record only what is in `Copies.Firm` or covered. The seed then passes, but `Suspect` may need a set of its own. |
+| 8200042026 | A deleted version is back | The product. `staysDeleted` takes every device that replaced something for one that tidied, though this one only appended. | Count only strikes and deletions. The seed and the tests of refills then pass. |
+| 8200034983 | A device goes on failing to recover | The product, since discards wait for members' saves. `recovery.admit` sets `stalledFor` though what the save awaits is lost. Nothing is dropped. | Refuse only if the removed device's headers would admit it, or its author has not been on since. Not tried. |
+| 8200029188 | An undo lists a removal that it does not make | The product's list. Two ids show as one entry, and `stays` in `noteRemoved` weighs only their bodies. | Also count another device's move of the same bytes, as `removeFile` does. The seed then passes. |
+| 8200049369, `half-told-hard`, at fcb8105d | An undo does not list a file that goes | Probably the check. Striking half-sent files frees the suspect's own deletion of a file that it had made. Only another's chmod goes with it. | Have `whyUnlistedByAnUndo` excuse that. |
+| 8200059879, `half-told-hard` | An undo's version is gone | Not traced. One holder of the bytes had lost them, and the other was then evicted, so it may be the check. | |
+
+8200004231 hung in the simulator itself: a rehearsal took a checkpoint without claiming the store. That is fixed, and `TestARehearsalTakesACheckpointWhileACommitIsDue` holds it.
+
+These are older:
+
 | Seed | Commit | Fails with | Cause |
 |---|---|---|---|
 | `TestUndoOfRandomChanges` 3977 | 80268bb | a conflict copy of a linked file lacks one name after two undos | The thief set the copy apart under fewer names, and then deleted it. An undo from too late a time puts that back in the name of the copy's first author, so a wider one takes it for honest work. A version names one device that answers for it, and here two do. Tried: taking for the thief's whatever puts back its echo, while the original is in history. That mends the seed, and 12,000 pass. But by reading, it strikes the copy even where the original cannot return for want of its content, so it was left out. |
