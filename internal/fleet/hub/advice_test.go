@@ -19,7 +19,7 @@ func TestAdviceThatWaitsForTheKeepersHasThePolicyOfItsEnd(t *testing.T) {
 
 		o.Cut(hubs[0].Host, hubs[1].Host)
 		d.Guarded.Store(true)
-		d.Client.Changed()
+		d.Changed()
 		o.Pass(100 * time.Millisecond)
 		o.Check(o.Admin.Locking.SetPolicy(t.Context(), org.UnlockLocal))
 		if d.Advice.Load() != old {
