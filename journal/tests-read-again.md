@@ -84,3 +84,10 @@ The mover [now deletes it again](refill-by-any-device.md), except in a unit.
 
 **That fix deleted a file which a user had restored.** If the deleter ran `restore` on the directory before it heard of the move, the mover took that for a refill, and the file went back to history.
 A refill follows from the move, so the mover now leaves any restore that does not: `TestTheMoverLeavesWhatAUserHasRestored`. No release had this fault.
+
+## Later changes
+
+| Change | Ruling |
+|---|---|
+| `compose` records kinship where a put keeps a chunk of its base (4ae2567a) | Read by a model that did not write it, and accepted: the excuse follows only chunks that were really shared. |
+| `TestPartIsAllThereIsOnceTheRestIsLost` has two devices; `TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft` deletes in a fixed order; a rehearsal claims the store; each test device has its own address | No second reader. |

@@ -7,7 +7,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 
 ## Open
 
-These are from the sweep that began at 8200000000, and all repeat at d1beeee8 but where it says otherwise. None has had a fix with a test.
+A sweep of 100,000 seeds from 8200000000, with 10,000 of each of the three scenes, had 18 failures. It ran in batches on the builds from fc026256 to 51777c59.
+Replay the first five at d1beeee8, and those from 8200068583 on at 51777c59. None has had a fix with a test.
 
 | Seed | Fails with | Cause | Proposed fix |
 |---|---|---|---|
@@ -18,8 +19,13 @@ These are from the sweep that began at 8200000000, and all repeat at d1beeee8 bu
 | 8200029188 | An undo lists a removal that it does not make | The product's list. Two ids show as one entry, and `stays` in `noteRemoved` weighs only their bodies. | Also count another device's move of the same bytes, as `removeFile` does. The seed then passes. |
 | 8200049369, `half-told-hard`, at fcb8105d | An undo does not list a file that goes | Probably the check. Striking half-sent files frees the suspect's own deletion of a file that it had made. Only another's chmod goes with it. | Have `whyUnlistedByAnUndo` excuse that. |
 | 8200059879, `half-told-hard` | An undo's version is gone | Not traced. One holder of the bytes had lost them, and the other was then evicted, so it may be the check. | |
+| 8200068583, 8200088666 | **A change is called deposited, and does not show** | Not traced. In the first a member loses its content and is evicted meanwhile. In the second the only other member has had its disk emptied and then put back, so it may be the check. | |
+| 8200097903 | **An acknowledged chmod would not survive a power cut** | Not traced. It is of a file that had just come from another device. | |
+| 8200072535 | A replaced version is back, as a conflict copy | Not traced. | |
+| 8200073847; 8200078574, 8200082345, 8200093665; 8200095699 of `half-told-hard` | As 8200001479; as 8200034983; as 8200059879 | Only the complaints were compared. | |
 
 8200004231 hung in the simulator itself: a rehearsal took a checkpoint without claiming the store. That is fixed, and `TestARehearsalTakesACheckpointWhileACommitIsDue` holds it.
+8200006966 was the check: a put had kept a chunk of an unrelated text, and the excuse for a restored member did not know. `TestAPutIsKinToTheTextWhoseChunkItKeeps` holds that.
 
 These are older:
 

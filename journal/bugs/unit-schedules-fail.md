@@ -47,6 +47,7 @@ Any change to the replica may shift a schedule.
 
 | Seed | Mask | What happens |
 |---|---|---|
+| 17002625 | none | The one failure in 10,000 from 17000000, at a0754532. A bundle that one device makes has the other's file in it, as a conflict copy. Not traced. |
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 | 16141943 | 16776787 | A bundle that `restore --at` brings back shows empty on a peer, as the restore arrives. See below. |
