@@ -38,10 +38,21 @@ const (
 // A Codec is one end of one conversation. It sends a capsule once and then
 // refers to it, so each frame that it encodes must be parsed, in order. The zero
 // Codec is ready. One goroutine may call Append while another calls Parse.
-type Codec struct{ sent, got capsules }
+type Codec struct {
+	// Before5 leaves out what a peer of protocol 4 could not parse.
+	Before5 bool
+
+	sent, got capsules
+}
 
 // Append appends a frame's bytes to b.
-func (c *Codec) Append(b []byte, f Frame) []byte { return f.append(b, &c.sent) }
+func (c *Codec) Append(b []byte, f Frame) []byte {
+	b = f.append(b, &c.sent)
+	if l, ok := f.(*Listing); ok && !c.Before5 {
+		b = l.appendFields(b)
+	}
+	return b
+}
 
 // Parse decodes a frame, whose Data aliases b. It checks no hash or signature.
 func (c *Codec) Parse(b []byte) (Frame, error) {
@@ -63,6 +74,7 @@ func (c *Codec) read(r *compact.Reader) Frame {
 	case kindListing:
 		f := &Listing{Cursor: readCursor(r), Quota: readSize(r), Used: readSize(r), Entries: readUpTo(r, MaxIDs, readEntry)}
 		r.Flags(&f.Reset, &f.More, &f.Partial, &f.Short)
+		f.readFields(r)
 		return f
 	case kindAsk:
 		return &Ask{chunks()}

@@ -44,6 +44,8 @@ type Listing struct {
 	Entries []Entry
 	// Quota is zero if the depot takes no deposits. Both are in bytes.
 	Quota, Used int64
+	// Rooms is for the member that is served, and is on the last page. It is nil from a hub of 0.3.1.
+	Rooms *Rooms
 }
 
 // An Entry replaces any earlier one for the same parcel.
@@ -63,6 +65,8 @@ type Entry struct {
 	// A slip stays until the parcel goes or its member is removed.
 	Slips    []circle.DeviceID
 	Receipts []Receipt // of today's members
+	// Marks name only today's members. A hub of 0.3.1 lists none.
+	Marks Marks
 }
 
 // Verdict returns what a member has said of the parcel, or zero.

@@ -116,9 +116,12 @@ func examples() []parcel.Frame {
 	s := a.Save(chunks...)
 	release, ids := parcel.NewRelease(a.Key, s.ID, parcel.Stored), []parcel.ID{s.ID}
 	entry := parcel.Entry{ID: s.ID, Depositor: a.ID, Time: 5, Size: 6, Left: true, Base: true, Slips: []circle.DeviceID{a.ID}, Receipts: []parcel.Receipt{release.Receipt}}
+	marked := parcel.Entry{Marks: parcel.Marks{Own: true, Has: []circle.DeviceID{{1}, {2}}, KeptFor: []circle.DeviceID{{3}}}}
+	rooms := &parcel.Rooms{Own: 1, OwnYielding: 2, Sealed: 3, Yielding: 4, For: []parcel.CopyRoom{{Device: a.ID, Bytes: 5, Own: 6, Called: 7}}}
 	return []parcel.Frame{
 		&parcel.Hello{Epoch: circle.Epoch{1}, Bulk: true, Cursor: parcel.Cursor{Run: 1, Seq: 2}},
 		&parcel.Listing{More: true, Quota: 3, Used: 4, Entries: []parcel.Entry{entry}},
+		&parcel.Listing{Entries: []parcel.Entry{entry, marked}, Rooms: rooms},
 		&parcel.Ask{Chunks: s.Chunks}, &parcel.Lacks{Chunks: s.Chunks}, chunks[0], &parcel.List{Chunks: s.Chunks},
 		s.Frames()[0], &parcel.Held{ID: s.ID}, &parcel.Get{Parcels: ids, Chunks: s.Chunks},
 		&parcel.Delivery{ID: s.ID, Data: s.Data, Slip: s.Slips[0]}, &parcel.Delivery{ID: s.ID, Data: []byte{}}, release,

@@ -69,6 +69,21 @@ type Contents struct {
 	Chunks []content.ChunkID
 	// Bases must be there too. Their chunks, and their bases', need not be listed again.
 	Bases []ID
+	// Marks join the list of chunks, and the members that they name get slips. A note has none.
+	Marks *Marks
+}
+
+func (c Contents) marked() Contents {
+	if c.Marks == nil {
+		return c
+	}
+	c.For, c.Chunks = slices.Concat(c.For, c.Marks.Has, c.Marks.KeptFor), slices.Clip(c.Chunks)
+	slices.SortFunc(c.For, circle.Compare)
+	c.For = slices.Compact(c.For)
+	for _, mark := range c.Marks.Chunks() {
+		c.Chunks = append(c.Chunks, mark.ID)
+	}
+	return c
 }
 
 // A Sealer makes one member's parcels in one epoch. Its keys live only in
@@ -119,6 +134,7 @@ type Sealed struct {
 
 // Seal makes a parcel under a fresh key.
 func (s *Sealer) Seal(c Contents, rand io.Reader) (*Sealed, error) {
+	c = c.marked()
 	if len(c.Label) > MaxLabel || len(c.Body) > MaxBody || len(c.Bases) > MaxBases || len(c.For) >= MaxRecipients {
 		return nil, ErrTooLarge
 	} else if slices.ContainsFunc(c.For, func(id circle.DeviceID) bool { return !s.log.Live(id) }) {
@@ -179,18 +195,35 @@ func NewOpener(device circle.DeviceID, kem hpke.PrivateKey) *Opener {
 
 // Open returns a parcel's label, and its body if that came with it.
 func (o *Opener) Open(p *Parcel, s Slip) (label, body []byte, err error) {
+	key, err := o.Key(p, s)
+	if err != nil {
+		return nil, nil, err
+	}
+	return p.Open(key)
+}
+
+// A Key opens one parcel. A member may give it to a newcomer, which has no slip.
+type Key [keySize]byte
+
+// Key returns the key in a slip.
+func (o *Opener) Key(p *Parcel, s Slip) (Key, error) {
 	if s.Capsule == nil || !slices.Contains(p.Recipients, Recipient{o.device, o.sum, s.sum()}) {
-		return nil, nil, ErrWrongSlip
+		return Key{}, ErrWrongSlip
 	}
 	wrapping, err := o.wrappingKey(s.Capsule, info(p.Circle, p.Heads, p.Depositor, o.device))
 	if err != nil {
-		return nil, nil, ErrGarbage
+		return Key{}, ErrGarbage
 	}
 	key, err := wrapping.Open(nil, s.Wrap[:nonceSize], s.Wrap[nonceSize:], nil)
 	if err != nil {
-		return nil, nil, ErrGarbage
+		return Key{}, ErrGarbage
 	}
-	aead := newAEAD(key)
+	return Key(key), nil
+}
+
+// Open returns the label, and the body if that came with it. A key that is not the parcel's gives ErrGarbage.
+func (p *Parcel) Open(key Key) (label, body []byte, err error) {
+	aead := newAEAD(key[:])
 	if label, err = aead.Open(nil, labelNonce[:], p.label, nil); err == nil && len(p.body) > 0 {
 		body, err = aead.Open(nil, bodyNonce[:], p.body, nil)
 	}
