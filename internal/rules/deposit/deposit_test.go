@@ -103,6 +103,7 @@ func FuzzLabel(f *testing.F) {
 	dots, sketched := upTo(3).Dots(), note(1, 2, 3, copies.Nonce{4}, 5)
 	sketched.Report.Sketch = sketched.Report.News.Sketch(200)
 	f.Add(sketched.Append(nil))
+	f.Add(noteWithFields().Append(nil))
 	f.Add(note(1, 2, 3, copies.Nonce{4}, 5).Append(nil))
 	f.Add((&Label{Stamp: Stamp{Run: 1}, Dots: dots, Whole: dots, Partial: dots, Tips: upTo(3)}).Append(nil))
 	f.Add((&Label{Stamp: Stamp{Run: 1}, Checkpoint: causal.ID{1}, Proposal: true}).Append(nil))

@@ -107,6 +107,12 @@ type Asks struct {
 	Limited, Filling bool
 	// CutShort says that it may lack synced content, which neither the depot nor a member in reach offers.
 	CutShort bool
+	// TakesParts and TakesKeys say which later kinds of parcel it may be sent.
+	TakesParts, TakesKeys bool
+	// Ranges has what it durably has of the versions that come in parts.
+	Ranges []Unfinished
+
+	unknown []field
 }
 
 func appendID[ID ~[32]byte](b []byte, id ID) []byte { return append(b, id[:]...) }
@@ -160,11 +166,14 @@ func ParseLabel(b []byte) (*Label, error) {
 // Append encodes a.
 func (a *Asks) Append(b []byte) []byte {
 	b = causal.AppendSet(causal.AppendSet(b, a.Envelopes), a.Content)
-	return compact.AppendFlags(compact.AppendList(b, a.Checkpoints, appendID), a.Limited, a.Filling, a.CutShort)
+	return compact.AppendFlags(compact.AppendList(b, a.listed(), appendID), a.Limited, a.Filling, a.CutShort)
 }
 
 func readAsks(r *compact.Reader) Asks {
-	a := Asks{Envelopes: causal.ReadSet(r), Content: causal.ReadSet(r), Checkpoints: compact.ReadList(r, readID[causal.ID])}
+	a := Asks{Envelopes: causal.ReadSet(r), Content: causal.ReadSet(r)}
+	if !a.takeListed(compact.ReadList(r, readID[causal.ID])) {
+		r.Fail()
+	}
 	r.Flags(&a.Limited, &a.Filling, &a.CutShort)
 	return a
 }
