@@ -27,7 +27,7 @@ func (n *node) wantPacksUnder(size int64) {
 func TestWhatIsReadOrComesDuringACollectionIsFreedByTheNext(t *testing.T) {
 	for name, meddle := range map[string]func(*node, content.ChunkID, []byte){
 		"a peer reads it": func(n *node, id content.ChunkID, _ []byte) { _, _ = n.stock.Append(nil, id) },
-		"it comes again":  func(n *node, _ content.ChunkID, b []byte) { must.Get(putChunks(n.Replica, lane.Bulk, [][]byte{b})) },
+		"it comes again":  func(n *node, _ content.ChunkID, b []byte) { must.Get(n.stock.Take(lane.Bulk, [][]byte{b})) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, nodes := newWorld(t, "a")

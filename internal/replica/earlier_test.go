@@ -52,7 +52,7 @@ func TestNothingStandsInForAVersionThatHasBeenReadUntilThatFails(t *testing.T) {
 	e, lease := must.Get(c.archive.tree.Lookup("f")), c.Lease(lane.Urgent)
 	defer lease.Release()
 	lease.PinEntry(&e)
-	must.Get(putChunks(c.Replica, lane.Urgent, [][]byte{must.Get(n[0].stock.Append(nil, e.Content.ID))})) // as a demand would
+	must.Get(c.stock.Take(lane.Urgent, [][]byte{must.Get(n[0].stock.Append(nil, e.Content.ID))})) // as a demand would
 	must.Get(lease.Get(e.Content.ID, nil))
 	if c.Earlier(&e); e.Content == old.Content {
 		t.Fatal("the file has stepped back")

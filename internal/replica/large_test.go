@@ -61,7 +61,7 @@ func mostlyFetched(t *testing.T) (w *world, server, laptop *node, large *folder.
 		}
 		chunks = append(chunks, must.Get(server.stock.Append(nil, ref.ID)))
 	}).Whole(large.Content)
-	must.Get(putChunks(laptop.Replica, lane.Bulk, append(chunks[:last], chunks[last+1:]...)))
+	must.Get(laptop.stock.Take(lane.Bulk, append(chunks[:last], chunks[last+1:]...)))
 	if _, found := laptop.wants.fetcher.Try(large.Content); found != fetch.Unsure {
 		t.Fatalf("a short walk finds %d", found)
 	}

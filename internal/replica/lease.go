@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"lockbox/internal/base/lane"
@@ -14,7 +13,7 @@ import (
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/uplink"
-	"lockbox/internal/storage/fetch"
+	"lockbox/internal/storage/chunks"
 	"lockbox/internal/storage/store"
 )
 
@@ -26,9 +25,8 @@ type Lease struct {
 
 	r      *Replica
 	lane   lane.Lane
-	hold   store.Hold
+	writer chunks.Writer
 	holder lease.Holder
-	put    atomic.Int64
 	// streams has the jobs that Stream has begun. The replica's lock guards it.
 	streams  []*uplink.Job
 	streamed atomic.Bool
@@ -42,7 +40,7 @@ type Lease struct {
 // Lease returns a lease that writes on lane l, until it has written more than
 // a small file holds.
 func (r *Replica) Lease(l lane.Lane) *Lease {
-	return &Lease{r: r, lane: l, ctx: context.Background(), cancel: func() {}}
+	return &Lease{r: r, lane: l, writer: chunks.Writer{Stock: &r.stock, Lane: l}, ctx: context.Background(), cancel: func() {}}
 }
 
 // Replica returns the replica whose chunks the lease keeps.
@@ -51,39 +49,26 @@ func (l *Lease) Replica() *Replica { return l.r }
 // Put implements content.Store.
 func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 	l.awaitRoomToWrite()
-	on := l.lane
-	if l.put.Add(int64(len(sealed))) > fetch.Small+fetch.Small/16 {
-		on = lane.Bulk
-	}
-	b := l.r.store.Chunks.Batch(on, &l.hold)
-	return l.r.upkeeper.finishBatch(b, b.Add(id, sealed))
+	return l.writer.Put(id, sealed)
 }
 
 // Batch gives fill a store that gathers chunks into few writes, and reads only
 // what is on this disk. They can be read once Batch has returned nil.
 func (l *Lease) Batch(fill func(content.Store) error) error {
-	b := &batch{local: local{l}, chunks: l.r.store.Chunks.Batch(l.lane, &l.hold)}
-	err := fill(b)
-	l.put.Add(int64(b.size))
-	return cmp.Or(l.r.upkeeper.finishBatch(b.chunks, b.err), err)
+	b := l.writer.Batch()
+	err := fill(writing{local{l}, b.Put})
+	return cmp.Or(b.Finish(), err)
 }
 
-type batch struct {
+// writing is a lease's store with another way to put.
+type writing struct {
 	local
-	mu     sync.Mutex
-	chunks *store.Batch
-	size   int
-	err    error
+	put func(content.ChunkID, []byte) error
 }
 
-func (b *batch) Put(id content.ChunkID, sealed []byte) error {
-	b.awaitRoomToWrite()
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.size += len(sealed); b.err == nil {
-		b.err = b.chunks.Add(id, sealed)
-	}
-	return b.err
+func (w writing) Put(id content.ChunkID, sealed []byte) error {
+	w.awaitRoomToWrite()
+	return w.put(id, sealed)
 }
 
 // Local returns the lease as a store that never waits for a peer.
@@ -118,8 +103,8 @@ func (l *Lease) Release() {
 	r := l.r
 	l.cancel()
 	l.endStreams()
-	r.store.Chunks.Release(&l.hold)
-	if l.put.Load() > 0 && r.store.Reserve.Check() != nil {
+	wrote := l.writer.Release()
+	if wrote && r.store.Reserve.Check() != nil {
 		r.upkeeper.abandon(1) // This may be the very write that filled the disk.
 	}
 	read, spared := r.leases.Remove(&l.holder)

@@ -10,7 +10,6 @@ import (
 	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
 	"lockbox/internal/rules/uplink"
 	"lockbox/internal/storage/store"
@@ -34,7 +33,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	parsed, err := protocol.Parse(frame)
 	refused := false
 	var ahead checked
-	var stored []uplink.Item
+	var stored []uplink.Chunk
 	if d := parsed.Data; d != nil && (len(d.Chunks) > 0 || l == lane.Bulk && len(d.Envelopes) > 0) {
 		r.mu.LockFor(l)
 		f := s.flowIn(d.Epoch)
@@ -47,7 +46,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 		r.mu.Unlock()
 		// Chunks need no lock, as they mean nothing without an envelope.
 		if open && !refused && len(d.Chunks) > 0 {
-			stored, err = putChunks(r, l, d.Chunks)
+			stored, err = r.stock.Take(l, d.Chunks)
 		}
 		if open {
 			d.Chunks = nil
@@ -62,7 +61,7 @@ func (s *Session) Stage(l lane.Lane, frame []byte) (finish func() error) {
 	}
 }
 
-func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, stored []uplink.Item, refused bool) error {
+func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, stored []uplink.Chunk, refused bool) error {
 	r := s.r
 	r.mu.LockFor(l)
 	fresh, err := s.count(l, parsed.Counts)
@@ -99,16 +98,6 @@ func (s *Session) receive(l lane.Lane, parsed protocol.Frame, ahead checked, sto
 	r.gauges.noteReceived(l, versions, len(stored) > 0 && !refused)
 	f.passOn(l, d, stored, versions)
 	return f.take(l, d, versions, refused)
-}
-
-func putChunks(r *Replica, l lane.Lane, chunks [][]byte) (stored []uplink.Item, err error) {
-	b := r.store.Chunks.Batch(l, nil)
-	stored = make([]uplink.Item, len(chunks))
-	for i := 0; i < len(chunks) && err == nil; i++ {
-		stored[i].Chunk = uplink.Chunk{ID: content.HashChunk(chunks[i]), Size: int32(len(chunks[i]))}
-		err = b.Add(stored[i].Chunk.ID, chunks[i])
-	}
-	return stored, r.upkeeper.finishBatch(b, err)
 }
 
 // count checks a frame's number, and reports whether the frame is new.

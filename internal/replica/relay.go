@@ -13,15 +13,19 @@ const maxShipped = 8 * maxItems
 
 // passOn queues a frame's chunks for the next member on its route, and notes the route
 // in its versions. They all leave through the gate out, like any others.
-func (f *flow) passOn(l lane.Lane, d *protocol.Data, chunks []uplink.Item, versions []*arrival) {
+func (f *flow) passOn(l lane.Lane, d *protocol.Data, chunks []uplink.Chunk, versions []*arrival) {
 	r := f.r
 	d.Route = d.Route[:min(len(d.Route), len(r.book.Peers))]
 	for _, x := range versions {
 		x.route, x.coming = d.Route, d.Coming.Has(x.Header.Dot)
 	}
 	if len(chunks) > 0 {
+		items := make([]uplink.Item, len(chunks))
+		for i, c := range chunks {
+			items[i].Chunk = c
+		}
 		r.wants.NoteChunk(r.cfg.Now())
-		r.sender.queue.Relay(d.Route, l, chunks, r.cfg.Now())
+		r.sender.queue.Relay(d.Route, l, items, r.cfg.Now())
 	}
 }
 

@@ -24,6 +24,7 @@ import (
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/attic"
+	"lockbox/internal/storage/chunks"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/pins"
 	"lockbox/internal/storage/reseal"
@@ -104,7 +105,7 @@ type Replica struct {
 	cfg   Config
 	self  circle.DeviceID
 	store *store.Store
-	stock fetch.Stock
+	stock chunks.Stock
 
 	// gate is held to change the epoch, and to write wraps outside mu, so that
 	// none is made for a device whose eviction has been seen. It comes before mu.
@@ -203,7 +204,7 @@ func (r *Replica) useStore(st *store.Store) {
 		r.depot.end()
 		r.clock.Signal(Membership)
 	}}
-	r.stock.Chunks, r.stock.Damaged = &r.store.Chunks, r.wants.noteDamage
+	r.stock.Chunks, r.stock.Damaged, r.stock.Wrote = &r.store.Chunks, r.wants.noteDamage, r.upkeeper.noteWrite
 	r.wants.fetcher = fetch.Fetcher{Stock: &r.stock, Whole: r.wants.arrived, Fits: r.space.Fits, Barred: r.tooCostly}
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"lockbox/internal/base/lane"
@@ -12,6 +11,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/uplink"
+	"lockbox/internal/storage/chunks"
 	"lockbox/internal/storage/fetch"
 	"lockbox/internal/storage/shelf"
 	"lockbox/internal/storage/store"
@@ -218,44 +218,30 @@ func (f *flow) appendAsks(frame []byte) []byte {
 // that is missing, or would take the frame past limit, is left out, and the peer
 // asks for it. A file's size is only its author's claim.
 func appendChunks(r *Replica, frame []byte, items []shipped, limit int) []byte {
+	var ids []content.ChunkID
 	for i := range items {
 		p := &items[i]
-		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
-		add := func(ref content.Ref) bool {
-			if len(frame) < end {
-				frame, _ = protocol.AppendChunk(frame, func(b []byte) ([]byte, error) { return r.stock.Append(b, ref.ID) })
-			}
-			return len(frame) < end
-		}
 		if p.content.Level == 0 && p.content.Stored() && p.bases == nil {
-			add(p.content)
-		} else if p.content.Size > fetch.Small {
-			for _, ref := range smallChange(&r.stock, p.content, p.bases) {
-				add(ref)
-			}
-		} else if p.content.Stored() {
-			r.stock.Diff(p.content, p.bases, add)
+			ids = append(ids[:0], p.content.ID)
+		} else {
+			ids = goesAlong(&r.stock, p.content, p.bases).AppendIDs(ids[:0])
 		}
+		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
+		frame, _ = r.stock.Read(frame, ids, end, protocol.AppendChunk)
 	}
 	return frame
 }
 
-// smallChange returns the chunks by which a large content differs from its bases. If
-// they are too many to go along, it returns only the first lists: the peer has to
+// goesAlong returns the chunks by which a content differs from its bases. If a large
+// one has too many, it returns only the first lists: the peer has to
 // ask for the rest anyway, and later saves would wait behind whatever went now.
-func smallChange(stock *fetch.Stock, ref content.Ref, bases []content.Ref) (chunks []content.Ref) {
-	var size int64
-	stock.Diff(ref, bases, func(r content.Ref) bool {
-		if chunks = append(chunks, r); r.Level == 0 {
-			size += r.Size
-		}
-		return size <= fetch.Small && len(chunks) <= 16*maxItems
-	})
-	if size > fetch.Small || len(chunks) > 16*maxItems {
-		chunks = slices.DeleteFunc(chunks, func(r content.Ref) bool { return r.Level == 0 })
-		return chunks[:min(len(chunks), 8)]
+func goesAlong(stock *chunks.Stock, ref content.Ref, bases []content.Ref) chunks.Listing {
+	l := stock.List(ref, bases, chunks.Limit{Chunks: 16 * maxItems, Bytes: fetch.Small})
+	if l.Cut && ref.Size > fetch.Small {
+		lists := l.Lists()
+		return chunks.Listing{Refs: lists[:min(len(lists), 8)]}
 	}
-	return chunks
+	return l
 }
 
 // readEnvelopes is called without the lock. It leaves any trouble for appendEnvelope to find.

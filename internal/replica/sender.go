@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/uplink"
+	"lockbox/internal/storage/chunks"
 )
 
 const (
@@ -163,34 +165,35 @@ func (s *sender) open(f *flow, v *folder.Version, job *uplink.Job, l lane.Lane) 
 
 // load lets go of the lock while it reads lists of chunks.
 func (s *sender) load(o *opening) {
-	most := uplink.MaxChunks
+	limit := chunks.Limit{Chunks: uplink.MaxChunks - 1, Bytes: math.MaxInt64}
 	if o.small {
-		most = 16 * maxItems
+		limit = chunks.Limit{Chunks: 16*maxItems - 1, Bytes: uplink.Small}
 	}
-	var lists, chunks []uplink.Chunk
-	var size int64
-	lock.Without(&s.r.mu, func() bool {
-		if o.content.Stored() && (!o.small || o.content.Size <= uplink.Small || o.bases != nil) {
-			s.r.stock.Diff(o.content, o.bases, func(ref content.Ref) bool {
-				if ref.Level > 0 {
-					lists = append(lists, uplink.Chunk{ID: ref.ID, Size: 2 << 10})
-				} else {
-					chunks, size = append(chunks, uplink.Chunk{ID: ref.ID, Size: int32(min(ref.Size, content.MaxChunk))}), size+ref.Size
-				}
-				return len(lists)+len(chunks) < most && (!o.small || size <= uplink.Small)
-			})
-		} else {
-			size = o.content.Size
+	listed := lock.Without(&s.r.mu, func() chunks.Listing {
+		if o.content.Size > limit.Bytes && (o.bases == nil || !o.content.Stored()) {
+			return chunks.Listing{Cut: true}
 		}
-		return true
+		return s.r.stock.List(o.content, o.bases, limit)
 	})
-	if o.small && (size > uplink.Small || len(lists)+len(chunks) >= most) {
+	if o.small && listed.Cut {
 		s.queue.Enlarge(o.job)
 	} else {
-		// The lists go last. A peer that starts to fetch too soon asks for those first,
-		// and so for nothing that is on its way.
-		slices.Reverse(lists)
-		s.queue.Load(o.job, append(chunks, lists...))
+		s.queue.Load(o.job, inPushOrder(listed))
 	}
 	s.review()
+}
+
+// inPushOrder puts the lists last. A peer that starts to fetch too soon asks for those first,
+// and so for nothing that is on its way.
+func inPushOrder(l chunks.Listing) []uplink.Chunk {
+	ordered := slices.Grow([]uplink.Chunk(nil), len(l.Refs))
+	for _, ref := range l.Refs {
+		if ref.Level == 0 {
+			ordered = append(ordered, uplink.Chunk{ID: ref.ID, Size: int32(min(ref.Size, content.MaxChunk))})
+		}
+	}
+	for _, ref := range slices.Backward(l.Lists()) {
+		ordered = append(ordered, uplink.Chunk{ID: ref.ID, Size: 2 << 10})
+	}
+	return ordered
 }

@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/storage/chunks"
 )
 
 // interlude is an empty reader that does something when it is reached.
@@ -102,7 +103,7 @@ func TestSaveLeavesForOnePeerWhileItIsWrittenAndOnlyOnce(t *testing.T) {
 	toB, toC := w.between(a, nodes[1]), w.between(a, nodes[2])
 	toB.bytes, toC.bytes = 0, 0
 	_, sealed := a.stream("save", random(600_000), func() {
-		if w.settle(); max(toB.bytes, toC.bytes) < streamFrom/2 || min(toB.bytes, toC.bytes) > 1000 {
+		if w.settle(); max(toB.bytes, toC.bytes) < chunks.StreamFrom/2 || min(toB.bytes, toC.bytes) > 1000 {
 			t.Errorf("%d and %d bytes left during the write", toB.bytes, toC.bytes)
 		}
 	})

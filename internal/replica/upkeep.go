@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"sync/atomic"
 	"time"
@@ -28,11 +27,10 @@ type upkeeper struct {
 	scrubbed int
 }
 
-// finishBatch ends a batch of chunks, whose last Add returned err. It is called
-// without the lock.
-func (s *upkeeper) finishBatch(b *store.Batch, err error) error {
+// noteWrite is told how a write of chunks has ended. It is called without the lock.
+func (s *upkeeper) noteWrite(err error) {
 	r := s.r
-	if err = cmp.Or(err, b.Finish()); err != nil {
+	if err != nil {
 		r.mu.Do(func() { r.health.diskError(err) })
 	}
 	if written := r.store.Chunks.Written(); s.noticed.Swap(written/upkeep.MinGarbage) != written/upkeep.MinGarbage {
@@ -42,7 +40,6 @@ func (s *upkeeper) finishBatch(b *store.Batch, err error) error {
 			r.cache.soon()
 		})
 	}
-	return err
 }
 
 // abandon notes chunks that only a lease has kept. It is called with or without the lock.

@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/storage/chunks"
 	"lockbox/internal/storage/store"
 )
 
@@ -24,18 +25,18 @@ type member struct {
 
 // readTime returns how long a reader takes over a film, with a window of read-ahead.
 func readTime(t *testing.T, members ...*member) time.Duration {
-	const chunks, window = 2000, 160
+	const count, window = 2000, 160
 	s := must.Get(store.Open(store.Config{Disk: disk.Dir(t.TempDir()), Rand: rand.Reader, PackFull: func() {}, SaveDue: func() {}}))
 	defer s.Close()
-	x, start := &Fetcher{Stock: &Stock{Chunks: &s.Chunks}}, time.Unix(1, 0)
+	x, start := &Fetcher{Stock: &chunks.Stock{Chunks: &s.Chunks}}, time.Unix(1, 0)
 	for _, m := range members {
 		m.Source = Source{Holds: func(causal.Dot) bool { return true }, Wake: func() {}, RoundTrip: func() time.Duration { return m.trip }}
 		x.AddSource(&m.Source)
 	}
 	var asked []*Demand
 	now := start
-	for read := 0; read < chunks; now = now.Add(time.Millisecond) {
-		for i := len(asked); i < min(read+min(window, 1+2*read), chunks); i++ {
+	for read := 0; read < count; now = now.Add(time.Millisecond) {
+		for i := len(asked); i < min(read+min(window, 1+2*read), count); i++ {
 			d, _ := x.Demand(content.ChunkID{1, byte(i), byte(i >> 8)}, causal.Dot{}, lane.Bulk)
 			asked = append(asked, d)
 		}

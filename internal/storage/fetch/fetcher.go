@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
+	"lockbox/internal/storage/chunks"
 )
 
 const (
@@ -55,7 +56,7 @@ const (
 
 // Fetcher is not safe for concurrent use.
 type Fetcher struct {
-	Stock *Stock
+	Stock *chunks.Stock
 	// Whole is called when a version's content is all here. A commit on the given
 	// lane makes it durable.
 	Whole func(causal.Dot, lane.Lane)
@@ -310,10 +311,10 @@ func (x *Fetcher) walk(t *fetch, enough int) {
 		switch {
 		case s.closing:
 			if t.lacked == s.lacked {
-				x.Stock.note(s.ref, t.commit, t.generation)
+				x.Stock.NoteWhole(s.ref, t.commit, t.generation)
 			}
 		case t.opened[s.ref]:
-			if _, whole := x.Stock.known(s.ref); !whole {
+			if _, whole := x.Stock.KnownWhole(s.ref); !whole {
 				t.lacked++
 			}
 		case s.ref.Stored():
@@ -323,14 +324,14 @@ func (x *Fetcher) walk(t *fetch, enough int) {
 }
 
 func (x *Fetcher) look(t *fetch, ref content.Ref) {
-	if commit, ok := x.Stock.known(ref); ref.Level > 0 && ok {
+	if commit, ok := x.Stock.KnownWhole(ref); ref.Level > 0 && ok {
 		t.commit = max(t.commit, commit)
 		return
 	}
 	commit, here := x.Stock.Chunks.Has(ref.ID)
 	if t.commit = max(t.commit, commit); here && ref.Level > 0 {
-		children, err := x.Stock.children(ref)
-		if t.hopeless, here = errors.Is(err, errBadList), err == nil; here {
+		children, err := x.Stock.Children(ref)
+		if t.hopeless, here = errors.Is(err, chunks.ErrBadList), err == nil; here {
 			if t.opened == nil {
 				t.opened = map[content.Ref]bool{}
 			}

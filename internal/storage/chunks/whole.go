@@ -1,4 +1,4 @@
-package fetch
+package chunks
 
 import (
 	"errors"
@@ -6,12 +6,66 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/lease"
 	"lockbox/internal/storage/store"
 )
+
+// Walker visits the stored chunks of content trees. It opens each list once,
+// however many trees share it, and however often a hostile one repeats it.
+type Walker struct {
+	// Commit is the lane that makes all the visited chunks durable.
+	Commit lane.Lane
+	// Err is a failure to read, after which the walk proves nothing.
+	Err error
+	// Blind is set once a list has been missing, so that the chunks under it could not be visited.
+	Blind bool
+
+	stock *Stock
+	visit func(content.Ref)
+	lists map[content.Ref]bool
+}
+
+// Walker returns a walker that calls visit, if it is not nil, on each chunk that
+// is here.
+func (s *Stock) Walker(visit func(content.Ref)) *Walker { return &Walker{stock: s, visit: visit} }
+
+// Whole reports whether every chunk under ref is on this disk.
+func (w *Walker) Whole(ref content.Ref) bool {
+	if !ref.Stored() {
+		return true
+	}
+	if whole, seen := w.lists[ref]; seen {
+		return whole
+	}
+	commit, whole := w.stock.Chunks.Has(ref.ID)
+	if !whole {
+		w.Blind = w.Blind || ref.Level > 0
+		return false
+	}
+	if w.Commit = max(w.Commit, commit); w.visit != nil {
+		w.visit(ref)
+	}
+	if ref.Level == 0 {
+		return true
+	}
+	children, err := w.stock.Children(ref)
+	if err != nil && !errors.Is(err, ErrBadList) && !errors.Is(err, store.ErrDamaged) && !errors.Is(err, store.ErrAbsent) {
+		w.Err = err
+	}
+	whole, w.Blind = err == nil, w.Blind || err != nil
+	for _, child := range children {
+		whole = w.Whole(child) && whole
+	}
+	if w.lists == nil {
+		w.lists = map[content.Ref]bool{}
+	}
+	w.lists[ref] = whole
+	return whole
+}
 
 // Broken returns those of some versions whose chunks are not all on this disk.
 func (w *Walker) Broken(versions iter.Seq[*folder.Version]) (dots causal.Set) {
