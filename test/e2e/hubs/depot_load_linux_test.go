@@ -151,17 +151,7 @@ func (l *depotLoad) bulk() {
 			l.check(c.Deposit(parceltest.Save{Sealed: c.Seal(parcel.Contents{Body: data, Chunks: ids})}))
 		})
 	})
-	l.moves("out", func() {
-		for step := range slices.Chunk(ids, parcel.MaxIDs) {
-			c.Send(&parcel.Get{Chunks: step})
-			for _, id := range step {
-				f, err := c.Answer()
-				if l.check(err); content.HashChunk(f.(*parcel.Chunk).Data) != id {
-					l.Fatal("a chunk has come back wrong")
-				}
-			}
-		}
-	})
+	l.moves("out", func() { l.getChunks(c, ids) })
 	l.reportMemory("bulk")
 }
 

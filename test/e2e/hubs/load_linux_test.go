@@ -88,22 +88,24 @@ func (l *hubLoad) timed(name string, step func()) {
 	l.report(l.cpu()-cpu, name+"-hub-cpu-s")
 }
 
-func (l *hubLoad) proc(file string) string {
-	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", l.hubs[0].PID(), file))
+func (l *hubLoad) proc(hub int, file string) string {
+	data, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", l.hubs[hub].PID(), file))
 	l.check(err)
 	return string(data)
 }
 
-func (l *hubLoad) cpu() float64 {
+func (l *hubLoad) cpu() float64 { return l.cpuOf(0) }
+
+func (l *hubLoad) cpuOf(hub int) float64 {
 	var user, system float64
-	_, err := fmt.Sscan(strings.Join(strings.Fields(l.proc("stat"))[13:15], " "), &user, &system)
+	_, err := fmt.Sscan(strings.Join(strings.Fields(l.proc(hub, "stat"))[13:15], " "), &user, &system)
 	l.check(err)
 	return (user + system) / 100
 }
 
 func (l *hubLoad) reportMemory(name string) {
 	var kB float64
-	_, rest, _ := strings.Cut(l.proc("status"), "VmHWM:")
+	_, rest, _ := strings.Cut(l.proc(0, "status"), "VmHWM:")
 	_, err := fmt.Sscan(rest, &kB)
 	l.check(err)
 	l.report(kB/1024, name+"-peak-MiB")
