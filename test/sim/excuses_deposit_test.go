@@ -12,6 +12,16 @@ import (
 )
 
 var depositDoctorings = []doctoring{
+	{"holds", "the device has had what was edited", func(r *record, explained bool) excuse {
+		edit, _ := r.put("report", r.report)
+		note, _ := r.put("note")
+		edit.text.from, note.follows = r.saved.text, edit
+		delete(edit.text.beenOn, r.b)
+		if explained {
+			delete(r.saved.text.beenOn, r.b)
+		}
+		return holdsIf(note.followsAnEditWithoutItsBase(r.b))
+	}},
 	{"holds", "the marked bytes were on one device", func(r *record, explained bool) excuse {
 		if !explained {
 			delete(r.saved.text.beenOn, r.b)

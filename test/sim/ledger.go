@@ -43,6 +43,8 @@ type text struct {
 	ref  content.Ref
 	// origin is the text of which it is a descendant by edits, and so may share chunks with.
 	origin *text
+	// from is the text that it was made from, if any.
+	from *text
 	// removals are the saves that took it from a name, whether or not they lasted.
 	removals []removal
 	// beenOn has the devices that have had all of it, each with when it last came to.
@@ -71,7 +73,7 @@ type holding struct {
 
 // addText takes the text that it was made from, or nil.
 func (l *ledger) addText(data []byte, ref content.Ref, from *text) {
-	t := &text{data: data, ref: ref, beenOn: map[*device]holding{}, countedOn: map[*device]int{}}
+	t := &text{data: data, ref: ref, from: from, beenOn: map[*device]holding{}, countedOn: map[*device]int{}}
 	if l.texts[ref.Sum], t.origin = t, t; from != nil {
 		t.origin = from.origin
 	}

@@ -106,6 +106,7 @@ type process struct {
 	opened   []folder.Entry // files as an editor saw them, some time ago
 
 	shown       map[*save]bool // of those that it must not deny
+	readWhole   map[*text]bool // in this run
 	newlyShown  causal.Set     // edits, since the last look
 	lastInOrder *save          // by its program
 	hasRead     bool
@@ -204,7 +205,7 @@ func (w *world) start(d *device) {
 		return
 	}
 	w.note(d, "start")
-	p := &process{w: w, device: d, shown: map[*save]bool{}, heard: map[*device]int{}}
+	p := &process{w: w, device: d, shown: map[*save]bool{}, readWhole: map[*text]bool{}, heard: map[*device]int{}}
 	d.proc, d.fuse.blown, d.disk.Before = p, false, p.beforeDisk
 	cfg := w.config(d, d.disk.Mount())
 	cfg.Wake, cfg.Tap = p.wake, p.tap

@@ -13,6 +13,7 @@
 //	pairs.go                        a circle whose members meet only two at a time
 //	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
 //	shifts.go                       a circle whose members never meet
+//	tight.go, tight_checks.go       the same with a depot that is too small
 //	promises.go                     random scripts that aim at the verdict "deposited"
 //	deposited.go, recover.go        the depot's checks, with rehearsal.go and gap.go
 //	watch.go, acks.go, answers.go   the checks during the run, with shown.go

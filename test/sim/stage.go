@@ -28,6 +28,13 @@ func Scenes() []string { return slices.Sorted(maps.Keys(scenes)) }
 // perform plays a scene, with all the checks of a random schedule. The devices
 // keep history for a minute, and device 0 must keep its disk.
 func (w *world) perform(s scene) {
+	w.setStage(s)
+	s.script(stage{w})
+	w.run(10 * time.Second)
+	w.settle()
+}
+
+func (w *world) setStage(s scene) {
 	const ms = time.Millisecond
 	w.climate = climate{
 		latency: ms, fsync: pick(w, []time.Duration{ms, 8 * ms}), jobDelay: ms, rewrapDelay: ms, downtime: time.Second,
@@ -38,9 +45,6 @@ func (w *world) perform(s scene) {
 	}
 	w.begin(w.devices[0])
 	w.run(5 * time.Second)
-	s.script(stage{w})
-	w.run(10 * time.Second)
-	w.settle()
 }
 
 // A stage has the words that scenes are written in. Devices go by their numbers.

@@ -1,0 +1,293 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
+)
+
+// This file has the checks of a depot that is short of room. Their numbers are those of docs/simulator.md.
+
+// checks reports whether the product keeps a check yet. LOCKBOX_SIM_CHECKS turns on others, as in "238".
+func checks(n int) bool {
+	return strings.Contains("167"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
+}
+
+// roomChecks is what they remember.
+type roomChecks struct {
+	// held has the parcels that the nearest keeper had at the last look.
+	held []*parcel.Sealed
+	// crowded is set once a member's own room has been full.
+	crowded bool
+	// had has, for each sitting, the files that were whole as it began.
+	had []string
+}
+
+func (r *rota) checkStep() {
+	if r.failure != nil || !r.on.honest() {
+		return
+	}
+	r.checkDropped()
+	r.checkWhole()
+	r.checkDeletions()
+	if !r.rough {
+		r.checkTaken()
+	}
+}
+
+func (r *rota) checkSitting() {
+	if r.checkStep(); r.failure != nil || !r.on.honest() {
+		return
+	}
+	var whole []string
+	for _, e := range r.on.proc.files() {
+		if r.on.proc.replica.Has(e.Version) {
+			whole = append(whole, fmt.Sprintf("%s=%.3x", e.Path, e.Content.Sum[:]))
+		}
+	}
+	r.had = append(r.had, fmt.Sprint(r.on, whole))
+	if checks(8) && !r.disturbed && !r.crowded {
+		r.checkSmallSaves()
+	}
+}
+
+// holders counts the members that have had a version's header, and its bytes too if whole is set.
+func (r *rota) holders(dot causal.Dot, whole bool) (n int) {
+	h := r.watch.twin[dot]
+	for _, d := range r.devices {
+		if t := r.ledger.texts[h.content.Sum]; h.firstOn[d] > 0 && (!whole || t == nil || t.beenOn[d].at > 0) {
+			n++
+		}
+	}
+	return n
+}
+
+// alone reports whether a parcel has something that only one device has had.
+func (r *rota) alone(s *parcel.Sealed) bool {
+	sealed, _ := r.unseal(s)
+	label, err := deposit.ParseLabel(sealed)
+	return err == nil && !isNote(s) &&
+		(slices.ContainsFunc(slices.Collect(label.Dots.All()), func(d causal.Dot) bool { return r.holders(d, false) < 2 }) ||
+			slices.ContainsFunc(slices.Collect(label.Whole.All()), func(d causal.Dot) bool { return r.holders(d, true) < 2 }))
+}
+
+// checkDropped (1) requires that a keeper lets go of no such parcel, unless it yields.
+func (r *rota) checkDropped() {
+	if r.rough {
+		return
+	}
+	now := r.depots.nearest.Parcels()
+	for _, s := range r.held {
+		if !slices.ContainsFunc(now, func(other *parcel.Sealed) bool { return other.ID == s.ID }) && !r.marksOf(s).Yields && r.alone(s) {
+			r.fail(Durable, "1: the depot has dropped parcel #%d, which only one device has had", r.depots.hoard.find(s.ID))
+		}
+	}
+	r.held = now
+}
+
+// checkPromised (1) rehearses again the saves that were called deposited, and that no other device has had.
+func (r *rota) checkPromised() {
+	d := r.any(func(d *device) bool { return slices.Contains(r.users, d) })
+	saves := slices.DeleteFunc(slices.Clone(r.ledger.saves), func(s *save) bool {
+		return s.by != d || s.deposit == nil || s.text == nil || s.text.maySeemSynced()
+	})
+	if len(saves) > 0 && !r.rough && !r.disturbed {
+		r.counts["check of an old deposit"]++
+		saves[0].proc.checkDeposited(saves)
+	}
+}
+
+// checkWhole (6) reads each file that the device says it has.
+func (r *rota) checkWhole() {
+	p := r.on.proc
+	lease := p.replica.Lease(lane.Urgent)
+	defer lease.Release()
+	for _, e := range p.files() {
+		if t := r.ledger.textOf(e); p.replica.Has(e.Version) && !p.readWhole[t] && e.Version.Role == folder.Edit && p.damagedAt+p.lostAt == 0 {
+			if err := r.checkContent(lease.Local(), e.Content); err != nil {
+				r.fail(Honest, "6: %v takes a part of %s for the whole: %v", p.device, e.Path, err)
+			}
+			p.readWhole[t] = true
+		}
+	}
+}
+
+// checkDeletions (7) requires that none takes effect while an earlier save of its program waits.
+func (r *rota) checkDeletions() {
+	p := r.on.proc
+	frontier := replica.Frontier(p.replica)
+	must.Get(0, p.replica.View(func(t *folder.Tree) {
+		for _, s := range r.ledger.saves {
+			if s.what != "remove" || s.by == p.device || s.receipt == nil || r.rough || !frontier.Has(s.last.Dot) || t.Waiting.Has(s.last.Dot) {
+				continue
+			}
+			for before := s.follows; before != nil; before = before.follows {
+				if r.counts["check of a deletion's order"]++; len(r.stillWaiting(t, frontier, before.versions)) > 0 {
+					r.fail(Honest, "7: %v shows %v ahead of %v, which the same program made first", p.device, s, before)
+				}
+			}
+		}
+	}))
+}
+
+// checkTaken requires that the device's new files are deposited: a small one unless its own room is full (2), and
+// one of up to a part's size unless files with one copy fill the depot (9).
+func (r *rota) checkTaken() {
+	own, shared := 0, 0
+	for _, s := range r.held {
+		switch marks := r.marksOf(s); {
+		case marks.Own && must.Get(parcel.Parse(s.Data)).Depositor == r.on.id():
+			own += r.sizeOf(s)
+		case !marks.Own && !marks.Yields && r.alone(s):
+			shared += r.sizeOf(s)
+		}
+	}
+	r.crowded = r.crowded || own > r.quota/32-8<<10
+	for _, s := range r.on.proc.waiting {
+		if s.deposit != nil || s.text == nil || len(s.text.removals) > 0 || !strings.HasPrefix(s.path, hidden("new")) {
+			continue
+		}
+		if size := len(s.text.data); checks(2) && size <= tiny && !r.crowded {
+			r.fail(Durable, "2: %v is small and is not deposited, though its author has room", s)
+		} else if checks(9) && size <= r.quota/16 && shared+size <= r.quota*13/16 {
+			r.fail(Durable, "9: %v is kept out of the depot by what is worth less", s)
+		}
+	}
+}
+
+func (r *rota) sizeOf(s *parcel.Sealed) int {
+	size := len(s.Data)
+	for _, id := range s.Chunks {
+		size += len(r.depots.hoard.chunks[id])
+	}
+	return size
+}
+
+// checkSmallSaves (8) requires that a sitting begins with every small file of the others.
+func (r *rota) checkSmallSaves() {
+	p := r.on.proc
+	shown := p.files()
+	for _, s := range r.ledger.saves {
+		if s.text == nil || len(s.text.data) > tiny || len(s.text.removals) > 0 || !strings.HasPrefix(s.path, hidden("new")) {
+			continue
+		}
+		r.counts["check of a small save"]++
+		if slices.ContainsFunc(shown, func(e folder.Entry) bool { return r.ledger.textOf(e) == s.text && p.replica.Has(e.Version) }) {
+			continue
+		} else if !s.followsAnEditWithoutItsBase(p.device) {
+			r.fail(Same, "8: %v begins a sitting without %v, which is small", p.device, s)
+		}
+		r.excuse(followsABaselessEdit)
+	}
+}
+
+// followsAnEditWithoutItsBase reports whether s's program has earlier changed a part of a file, and d has never had what it changed.
+func (s *save) followsAnEditWithoutItsBase(d *device) bool {
+	for before := s.follows; before != nil; before = before.follows {
+		if t := before.text; t != nil && t.from != nil && t.beenOn[d].at == 0 && t.from.beenOn[d].at == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// checkSpare (4) plays the same sittings in a circle without the spare. They must begin with the same files.
+func (r *rota) checkSpare() {
+	if !checks(4) || !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(3) {
+		return
+	}
+	h := r.household
+	h.spare = false
+	w := newWorld(r.Schedule, nil)
+	w.CrashAt = 0
+	w.setStage(h.scene(0))
+	w.climate = r.climate
+	without := h.begin(w)
+	without.work()
+	for _, d := range w.devices {
+		without.putToSleep(d)
+	}
+	if w.failure != nil {
+		r.fail(w.failure.Check, "without the spare, %s", w.failure.Detail)
+		return
+	}
+	for i := 0; i < len(r.had) && !without.crowded; i++ {
+		if r.counts["check without the spare"]++; r.had[i] != without.had[i] {
+			r.fail(Same, "4: sitting %d begins with %s, and without the spare with %s", i, r.had[i], without.had[i])
+		}
+	}
+}
+
+// left returns the devices in use that have not been removed.
+func (r *rota) left() []*device {
+	return slices.DeleteFunc(slices.Clone(r.users), func(d *device) bool { return !r.hub.log.Live(d.id()) })
+}
+
+// level (3) has the devices in use take turns until they have one folder. The quota stays as it is.
+func (r *rota) level() {
+	round, gap := r.left(), choose(r, time.Hour, time.Hour, time.Hour, 7*day+time.Hour)
+	if len(round) == 3 && choose(r, true, false) {
+		round = []*device{round[0], round[1], round[0], round[2]}
+	}
+	most := 12 + 6*r.written/r.quota
+	if !checks(3) || r.rough { // A fault can take a file's only copy.
+		most = 3
+	}
+	var last *problem
+	for rounds := 0; rounds < most && r.failure == nil; rounds++ {
+		var first []folder.Entry
+		last = nil
+		for i, d := range round {
+			if r.sit(d, gap); !d.honest() {
+				continue
+			} else if i == 0 {
+				first = d.listing()
+			}
+			if last == nil {
+				last = r.behindAlone(d, first)
+			}
+		}
+		if last == nil {
+			r.counts["level by turns"]++
+			return
+		}
+	}
+	if last != nil && checks(3) && !r.rough {
+		r.fail(last.check, "3: after %d rounds, %s", most, last.detail)
+	}
+}
+
+// checkQuiet (5) requires that nothing but notes is deposited, two months after the last save.
+func (r *rota) checkQuiet() {
+	for month := 0; checks(5) && !r.rough && month < 4 && r.failure == nil; month++ {
+		loads := r.depots.loads
+		r.rise()
+		r.skip(25 * day)
+		for _, d := range r.left() {
+			r.sit(d, time.Hour)
+		}
+		if month == 3 && r.depots.loads > loads {
+			r.fail(Running, "5: parcels are still deposited, long after the last save")
+		}
+	}
+	r.rise()
+}
+
+func (r *rota) marksOf(s *parcel.Sealed) (marks parcel.Marks) {
+	for _, id := range s.Chunks {
+		var one parcel.Marks
+		one.Add(r.depots.hoard.chunks[id])
+		marks.Own, marks.Yields = marks.Own || one.Own, marks.Yields || one.Yields
+	}
+	return marks
+}
