@@ -10,9 +10,14 @@ import (
 // This file is about the members that a starting device has no session with yet.
 
 // DialAnswered says that a member's address has answered a dial or a ping, after a round trip.
+// One that was asked for before a sleep shows nothing of today's network, or of how far away the member is.
 func (r *Replica) DialAnswered(member circle.DeviceID, trip time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
+	if r.catchUp.Slept(r.cfg.Now().Add(-trip)) {
+		return
+	}
 	if r.book.Peer(member) != nil {
 		r.catchUp.noteReached()
 	}

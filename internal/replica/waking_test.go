@@ -103,3 +103,26 @@ func TestDevicesThatWakeTogetherWaitForTheDepot(t *testing.T) {
 	w.stepUntil(func() bool { return a.readyNow() == nil })
 	a.wantFile("f", []byte("f0"))
 }
+
+func TestAnAnswerFromBeforeASleepCountsForNothing(t *testing.T) {
+	sleeper := func() (a, b *node) {
+		_, n := newWorld(t, "a", "b")
+		n[1].write("f0")
+		n[0].sleepThrough(func() { n[1].write("f1") })
+		n[0].DialAnswered(n[1].self, time.Minute+time.Millisecond) // It lay in the socket all that time.
+		return n[0], n[1]
+	}
+	a, _ := sleeper()
+	if a.runPulsing(catchup.NetworkTime + time.Second); a.readyNow() != nil {
+		t.Error("it takes its sleep for a round trip, and waits for the handshake")
+	}
+
+	a, b := sleeper()
+	a.runPulsing(time.Minute)
+	a.w.connect(a, b)
+	if a.readyNow() == nil {
+		t.Error("it took the answer for a sign of a network, and does not start again when one comes up")
+	}
+	a.w.stepUntil(func() bool { return a.readyNow() == nil })
+	a.wantFile("f", []byte("f1"))
+}

@@ -18,3 +18,13 @@ func TestAStartWithNoHubOutwaitsASlowRoundTrip(t *testing.T) {
 		t.Error("it leaves no time for the handshake")
 	}
 }
+
+func TestAMemberThatSleptOnAPingIsNotWaitedForInProportion(t *testing.T) {
+	const slept = 14 * time.Second
+	began, far := time.Unix(1e9, 0), circle.DeviceID{1}
+	s, reach := Begin(began, true), Reach{Absent: []circle.DeviceID{far}, HasLog: true}
+	s.DialAnswered(far, slept, began.Add(slept))
+	if wait := s.DialsUntil(reach).Sub(began) - slept; wait < shakeTime || wait > 20*time.Second {
+		t.Errorf("it waits for %v", wait)
+	}
+}
