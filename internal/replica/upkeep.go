@@ -14,6 +14,9 @@ import (
 // History is thinned at least this often, and the store scrubbed a little.
 const upkeepPeriod = time.Hour
 
+// unwantedTime is how often the members' reports are looked at while a deletion has yet to free its room.
+const unwantedTime = time.Second
+
 // upkeeper does the Upkeep job: it frees what nothing uses, and keeps up the reserve.
 type upkeeper struct {
 	r *Replica
@@ -111,6 +114,9 @@ func (s *upkeeper) work() time.Time {
 	if r.wants.short() || store.IsFull(errors.Join(errs...)) || r.historian.spared && r.cfg.Retention.Age == folder.None && r.peers.anyFlow() {
 		r.historian.backlog.Versions += btoi(r.historian.spared)
 		r.alarms[Upkeep].By(now.Add(retryTime))
+	}
+	if len(r.historian.unwanted) > 0 && r.peers.anyFlow() {
+		r.alarms[Upkeep].By(now.Add(unwantedTime))
 	}
 	r.clock.Signal(Progress)
 	return clock.Earliest(r.alarms[Upkeep].At, s.periodAt)

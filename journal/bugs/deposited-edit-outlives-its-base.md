@@ -1,0 +1,22 @@
+# A deposited edit was lost with its base
+
+Found by the simulator, in seed 8200001346.
+
+**Symptom.** A laptop deposited an edit as its difference from a version that the desktop had, and lost its disk. The desktop deleted the file on a full disk, which freed that version. The edit could never be rebuilt.
+
+**Cause.** Nothing that frees history knew of deposits. The first guess was that the desktop had freed the base before it read the depot. It had read the label, which names the base, and freed it all the same. A purge and a cache's trimming did likewise.
+
+**Fix.** `historian.bases` keeps a past version in two cases.
+
+- A label names it as the base of an edit that is not here. That holds against a purge too.
+- It has over 128 KiB, a member has it, and an edit of it may be waiting unseen. That ends once the labels are read and the depot has what replaced it, or once that member has heard of that and has nothing new.
+
+A depositor builds on no version that has two successors, so an edit that comes after the deletion goes whole.
+
+**Not chosen.** Depositing every save with one copy whole needs no rule on the other side, but sends a gigabyte for each small edit of such a file. Keeping the base until the member itself has heard would leave a full disk full while a laptop is in a drawer.
+
+**Cost.** With neither the depot nor that member in reach, deleting a large shared file frees no room until `history --purge`. An edit in conflict is deposited whole.
+
+**Left.** A purge with the depot out of reach frees the base, as the user asks. A difference that is on its way as the deletion is deposited counts until the holder's next note. A unit's version is kept only once a label names it.
+
+**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`.
