@@ -92,6 +92,28 @@ func TestTheRecordMarksNoSaveThatOnlySettledUnderAnother(t *testing.T) {
 	}
 }
 
+// The deletion is in no member's report, so the record does not have that.
+func TestTheRecordMarksNoSaveThatOnlySettledUnderADeletion(t *testing.T) {
+	w, n := newWorld(t, "a", "b")
+	a, b := n[0], n[1]
+	w.isolate(a)
+	save := a.put("f", random(3<<20))
+	p := w.connect(a, b)
+	p.urgentOnly = true
+	w.stepUntil(func() bool { return a.book.Peer(b.self).Headers.Has(save.last) })
+	w.isolate(a)
+	a.remove("f")
+	w.run(time.Second)
+	must.Get(0, a.saveRecord())
+	if a.catchUp.Firm.Has(save.last) {
+		t.Error("the record calls it firm")
+	}
+	a.killAndErase()
+	if a.book.Firm.Has(save.last) {
+		t.Error("a save that never had a second copy is marked as synced")
+	}
+}
+
 func TestAWaiverOutlastsTheRepairOfItsSavesHeader(t *testing.T) {
 	w, n := newWorld(t, "author", "b")
 	author, b := n[0], n[1]

@@ -8,4 +8,6 @@
 
 **Fix.** It marks none that another of them replaces.
 
-**Test.** `TestTheRecordMarksNoSaveThatOnlySettledUnderAnother`.
+**Again.** That missed a successor which the record lacks, such as a deletion that no member has reported (seeds 8200001479 and 8200073847). The record now takes only what has a mark, what a checkpoint vouches for, and settled versions that need no content. Those last stay because a refill's doubts use the same set. The first fix stays for older records.
+
+**Tests.** `TestTheRecordMarksNoSaveThatOnlySettledUnderAnother`, `TestTheRecordMarksNoSaveThatOnlySettledUnderADeletion`.

@@ -158,9 +158,18 @@ func (m *Machine) noteHeaders(h *Holdings, online bool) {
 	m.Saved = m.Saved.Union(durable.Intersect(h.Written)).Minus(h.Log.Covered())
 	m.Received = m.Received.Union(durable).Minus(m.Shared).Minus(m.Saved)
 	m.Lone.Withheld = m.Lone.Withheld.Minus(h.Log.Dead())
-	m.Firm = m.Firm.Union(durable.Minus(h.Firm.Pending())).Intersect(m.Shared)
+	m.Firm = m.Firm.Union(h.firmOf(durable.Minus(m.Firm))).Intersect(m.Shared)
 	m.Mended = m.Mended.Minus(durable)
 	if m.Claim.Whole() && online { // Programs are given those, so nothing that the store has lost came after them.
 		m.Before = m.Before.Minus(m.Before.Intersect(h.Tree.Files).Intersect(h.Copies.Content))
 	}
+}
+
+// firmOf returns those of some versions that have a mark, or a checkpoint's word, or have settled and need no content.
+// The rest of the settled went under a successor, and may never have had two copies.
+func (h *Holdings) firmOf(dots causal.Set) causal.Set {
+	dots = dots.Minus(h.Firm.Pending())
+	vouched := dots.Intersect(h.Log.Covered()).Minus(h.Log.Pending())
+	empty := dots.Intersect(h.Tree.Shown).Minus(h.Tree.Files).Union(dots.Intersect(h.Tree.Strikes))
+	return dots.Intersect(h.Copies.Firm).Union(vouched).Union(empty)
 }
