@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/replica"
+	"lockbox/test/bubble"
 )
 
 // A third device works in a directory that one device has moved and another, which it has not met, has deleted.
@@ -73,6 +74,26 @@ func TestARefillLeavesADeletedFileOutThoughTheDeleterHadSavedAnother(t *testing.
 		s.script(c, "rm o/p/1")
 		s.script(b, "rm o")
 		s.settleOnly(a, c)
+		s.wantSides(s.agree(), "p", "2=2")
+	})
+}
+
+func TestARefillLeavesADeletedFileOutThoughAnotherHadEditedIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := &schedule{world: newWorldOf(t, *firstSeed, 4, withHistory), ctx: t.Context()}
+		defer s.end()
+		mover, deleter, editor, tidier := s.devices[0], s.devices[1], s.devices[2], s.devices[3]
+		s.settle()
+		s.script(mover, "put o/p/1 1; put o/p/2 2")
+		s.settle()
+		s.isolate(mover)
+		s.isolate(tidier)
+		s.script(mover, "mv o/p p")
+		s.script(editor, "put o/p/1 edited")
+		s.settleOnly(deleter, editor)
+		s.script(deleter, "rm o")
+		s.script(tidier, "rm o/p/1")
+		s.settleOnly(mover, deleter)
 		s.wantSides(s.agree(), "p", "2=2")
 	})
 }
