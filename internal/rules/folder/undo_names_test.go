@@ -42,3 +42,18 @@ func TestSecondUndoTellsATouchFromItsEdit(t *testing.T) {
 	a.undo(thief, since)
 	a.wantText("g", "kept")
 }
+
+// Two files with the same bytes show as one entry, and only one of them goes.
+func TestUndoListsNoRemovalOfANameThatAnotherDevicesMoveKeeps(t *testing.T) {
+	a, thief := pair(t, "other")
+	since := stolen(a, thief)
+	thief.put("f", "new")
+	meet(a, thief)
+	a.move("f", "g")
+	thief.put("g", "new")
+	meet(a, thief)
+	if report := a.undo(thief, since); len(report) > 0 {
+		t.Errorf("it lists %v", report)
+	}
+	a.want("g=new", "other=old")
+}

@@ -41,8 +41,8 @@ func (u *undo) removeFile(bad, good heads) bool {
 		}
 		return true
 	}
-	if slices.ContainsFunc(good, func(v *Version) bool { return v.Role != Edit && !v.Incidental() && sameBytes(v) }) {
-		return false // Another device has renamed it, or changed its attributes.
+	if u.keptByAnother(bodies[0], good) {
+		return false
 	}
 	at := names[0]
 	files := []file{{name: at.Name, parts: []part{{bodies: bodies}}}}
@@ -70,6 +70,13 @@ func (u *undo) removeFile(bad, good heads) bool {
 		u.returns = append(u.returns, comeback{Undone{Action: Restored, From: u.names.before(Link{at.Parent, files[0].name})}, at})
 	}
 	return true
+}
+
+// keptByAnother reports whether another device has renamed a body's file, or changed its attributes.
+func (u *undo) keptByAnother(body *Version, among heads) bool {
+	return slices.ContainsFunc(among, func(v *Version) bool {
+		return !u.wrote(v) && v.Role != Edit && !v.Incidental() && v.body() == body.body()
+	})
 }
 
 // onlySetApart reports whether some bodies are only the echo of another device's side, which comes back as it was.
@@ -119,7 +126,9 @@ func (u *undo) noteRemoved(at Link, files []file, bodies []*Version) {
 		return slices.ContainsFunc(f.parts, func(p part) bool { return slices.ContainsFunc(p.bodies, test) })
 	}
 	stays := func(f file) bool {
-		return has(f, func(v *Version) bool { return !u.wrote(v) && !u.names.leaving.Has(v.Dot) })
+		return has(f, func(v *Version) bool {
+			return !u.names.leaving.Has(v.Dot) && (!u.wrote(v) || u.keptByAnother(v, u.t.headsOf(v.File)))
+		})
 	}
 	movesBack := func(f file) bool {
 		return slices.ContainsFunc(f.parts[0].tweaks, func(v *Version) bool { return v.Role == Move && u.wrote(v) })
