@@ -80,8 +80,8 @@ type recovery struct {
 	copiedTo string
 	// unadmitted counts the changes that follow headers which are not here.
 	unadmitted int
-	// stalledFor is a member that has written one of those, or nil.
-	stalledFor *circle.Device
+	// refusal says why a discard would drop a member's change that may yet be admitted, if it would.
+	refusal error
 	// stalled says that some changes could not be admitted. unshown has those that were, and cannot show.
 	stalled bool
 	unshown causal.Set
@@ -145,7 +145,7 @@ func (x *recovery) admit() {
 		unsupplied.Remove(v.Header.Dot)
 		v.Firm, v.notes.Synced = false, false // A false mark would retire a file for content that is nowhere.
 	}
-	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(x.versions, func(v *arrival) bool { return unwanted(v.Header.ID, v.Header.Author, v.Header.Time) })}
+	d := &delivery{item: new(deposit.Item), versions: slices.DeleteFunc(slices.Clone(x.versions), func(v *arrival) bool { return unwanted(v.Header.ID, v.Header.Author, v.Header.Time) })}
 	for again := true; again; {
 		s.retryStalled() // Members' changes may lie between its own.
 		again = s.admit(d) || x.takeCheckpoint(d.versions)
@@ -164,9 +164,8 @@ func (x *recovery) admit() {
 	r.askFor(x.taken)
 	s.offer()
 	x.remember(d.versions)
-	if x.membersOnly && len(d.versions) > 0 {
-		author, _ := r.log.Device(d.versions[0].Header.Author)
-		x.stalledFor = &author
+	if x.membersOnly {
+		x.refusal = x.whyKeep(d.versions)
 	}
 	x.stalled = len(d.versions)+len(unsupplied)+len(r.leftUnread(x.of)) > 0
 }
@@ -237,8 +236,8 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 	carried := &recovery{r: r, of: id, membersOnly: true}
 	if _, err := carried.take(ctx); err != nil && !errors.Is(err, errLeftWithheld) { // What no keeper supplies can only be dropped.
 		return 0, err
-	} else if carried.stalledFor != nil {
-		return 0, fmt.Errorf("nothing is dropped, since that device also deposited changes of %s, which follow its own: %w", text.Safe(carried.stalledFor.Name), ErrLeftCarries)
+	} else if carried.refusal != nil {
+		return 0, carried.refusal
 	}
 	var discarded []*deposit.Item
 	var session *DepotSession

@@ -202,3 +202,39 @@ func TestADiscardDropsNoMembersSaveThatFollowsTheDiscarded(t *testing.T) {
 	})
 	heir.wantFile("report", data)
 }
+
+func TestADiscardGoesAheadOnceWhatAMembersSaveFollowsIsKnownToBeLost(t *testing.T) {
+	w, n := newTown(t, "author", "carrier", "heir")
+	author, carrier, heir := n[0], n[1], n[2]
+	restoreAuthor, restoreHeir := author.backUp(), heir.backUp()
+	for _, n := range n {
+		w.isolate(n)
+		n.ExpectDepot(true)
+	}
+	w.together(author, heir, func() { author.put("report", random(10)) })
+	w.together(carrier, heir, func() {})
+	w.together(author, carrier, func() { author.put("report", random(20)) })
+	w.visit(carrier)
+	restoreAuthor()
+	restoreHeir()
+	author.ExpectDepot(true)
+	heir.ExpectDepot(true)
+	w.remove(heir, carrier)
+	discard := func() (err error) {
+		w.visit(heir, func() {
+			err = heir.during(func(ctx context.Context) error {
+				_, err := heir.DiscardLeft(ctx, carrier.self)
+				return err
+			})
+		})
+		return err
+	}
+	if err := discard(); !errors.Is(err, ErrLeftCarries) {
+		t.Fatalf("while the author may have the rest, the discard gives %v", err)
+	}
+	w.together(author, heir, func() {})
+	w.visit(author)
+	if err := discard(); err != nil || len(heir.Left()) > 0 {
+		t.Errorf("the discard gives %v, and leaves %v", err, heir.Left())
+	}
+}

@@ -12,4 +12,6 @@
 
 **One that follows a dropped header** was still dropped. Its author had called it deposited, and would deposit it again only if it was ever switched on. `--discard` now drops nothing while there is such a save, and names the member. To keep just those parcels would not do, since the save needs the thief's headers too.
 
-**Tests.** `TestWhatARemovedDeviceCarriedForAMemberIsKept`, `TestADiscardDropsNoMembersSaveThatFollowsTheDiscarded`.
+**One that follows a lost header** then made `--discard` refuse for good, while `recover` could not finish (seed 8200034983). It now refuses only if taking all that is in the depot would admit the save, or while a member that may have the header has not been heard since the removal, directly or by its note.
+
+**Tests.** `TestADiscardGoesAheadOnceWhatAMembersSaveFollowsIsKnownToBeLost`, `TestWhatARemovedDeviceCarriedForAMemberIsKept`, `TestADiscardDropsNoMembersSaveThatFollowsTheDiscarded`.
