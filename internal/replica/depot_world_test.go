@@ -21,7 +21,9 @@ type line struct {
 	reset    atomic.Bool
 	frozen   [lane.Count]bool
 	up, down int
-	err      error
+	// ahead is how many more frames it reads before it hands any over.
+	ahead int
+	err   error
 }
 
 func (l *line) Wake(on lane.Lane) { l.woken[on].Store(true) }
@@ -37,14 +39,25 @@ func (l *line) step() (busy bool) {
 				l.woken[on].Store(true)
 			}
 		}
-		if frame := conn.Pull(); frame != nil {
-			busy, l.down = true, l.down+len(frame)
-			if l.err = l.session.Receive(lane.Lane(on), frame); l.err != nil {
+		if frames := l.pull(conn); frames != nil {
+			busy, l.err = true, l.session.ReceiveAll(lane.Lane(on), frames)
+			if l.err != nil {
 				l.hangUp()
 			}
 		}
 	}
 	return busy
+}
+
+func (l *line) pull(conn *hub.Conn) (frames [][]byte) {
+	for len(frames) <= l.ahead {
+		frame := conn.Pull()
+		if frame == nil {
+			break
+		}
+		frames, l.down = append(frames, frame), l.down+len(frame)
+	}
+	return frames
 }
 
 func (l *line) send(on lane.Lane) bool {

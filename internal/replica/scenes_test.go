@@ -31,7 +31,7 @@ func TestTheDepotSessionRestsAfterADueVersionIsForgotten(t *testing.T) {
 		a.committer.disown(causal.SetOf(strike))
 	})
 	for range 100 {
-		if f, retry := s.next(lane.Urgent); f == nil && !retry {
+		if f, retry := s.next(lane.Urgent, nil); f == nil && !retry {
 			return
 		}
 	}

@@ -64,6 +64,9 @@ func (c *Codec) Parse(b []byte) (Frame, error) {
 	return f, nil
 }
 
+// IsChunk reports whether Parse, unless it fails, makes a *Chunk of a frame.
+func IsChunk(frame []byte) bool { return len(frame) > 0 && frame[0] == kindChunk }
+
 func (c *Codec) read(r *compact.Reader) Frame {
 	chunks := func() []content.ChunkID { return readIDs[content.ChunkID](r, MaxIDs) }
 	switch r.Byte() {

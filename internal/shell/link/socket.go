@@ -1,6 +1,8 @@
 package link
 
 import (
+	"cmp"
+	"crypto/tls"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,28 @@ type socket struct {
 	mu     sync.Mutex // TLS also writes from its Read, to answer a key update
 	batch  *[]byte
 	behind chan error // the outcome of a write that flush left running
+}
+
+// WriteWhole is t.Write. If t was dialled here, that takes one system call however many records it makes.
+// Calls must not overlap.
+func WriteWhole(t *tls.Conn, b []byte) (int, error) {
+	s, ok := t.NetConn().(*socket)
+	if !ok || len(b) <= recordLen {
+		return t.Write(b)
+	}
+	s.hold(len(b))
+	n, err := t.Write(b)
+	return n, cmp.Or(s.flush(nil), err)
+}
+
+// ReadWhole is t.Read for a caller who knows that enough is on its way to fill b. If t was dialled here,
+// it asks the kernel for that at once.
+func ReadWhole(t *tls.Conn, b []byte) (int, error) {
+	if s, ok := t.NetConn().(*socket); ok && len(b) > recordLen {
+		s.expected = len(b)
+		defer func() { s.expected = 0 }()
+	}
+	return t.Read(b)
 }
 
 // NetConn returns the connection underneath.
@@ -80,7 +104,7 @@ func (s *socket) hold(n int) {
 }
 
 // flush writes the records that were held. A large batch is written on one of
-// tasks while the caller encrypts the next, and its error comes with that.
+// tasks, if there are any, while the caller encrypts the next, and its error comes with that.
 func (s *socket) flush(tasks *sync.WaitGroup) error {
 	const large = 128 << 10
 	s.mu.Lock()
@@ -90,7 +114,7 @@ func (s *socket) flush(tasks *sync.WaitGroup) error {
 	if err := s.settle(); err != nil {
 		return err
 	}
-	if len(*batch) < large {
+	if len(*batch) < large || tasks == nil {
 		return s.writeBatch(batch)
 	}
 	done := make(chan error, 1)

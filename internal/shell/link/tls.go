@@ -53,9 +53,6 @@ const handshakeTimeout = 10 * time.Second
 // that the other end proved it holds. The caller decides what that key may do.
 // On an error raw is closed. ctx covers the handshake only.
 func Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, proto string) (*tls.Conn, [32]byte, error) {
-	if proto == ProtoSync || proto == ProtoSpare {
-		raw = &socket{Conn: raw}
-	}
 	return ClientOf(ctx, raw, key, "", proto)
 }
 
@@ -73,7 +70,7 @@ func client(ctx context.Context, raw net.Conn, cfg *tls.Config, host string, hel
 		raw = &heldConn{raw, func() { renew(HoldPatience); held() }}
 	}
 	cfg.ServerName, cfg.NextProtos = host, slices.Concat(cfg.NextProtos, webProtos)
-	c, peer, err := handshake(ctx, tls.Client(raw, cfg))
+	c, peer, err := handshake(ctx, tls.Client(&socket{Conn: raw}, cfg))
 	if _, plain := errors.AsType[tls.RecordHeaderError](err); plain {
 		err = fmt.Errorf("%w: it does not speak TLS", ErrNotLockbox)
 	} else if alert, ok := errors.AsType[*net.OpError](err); ok && alert.Op == "remote error" {

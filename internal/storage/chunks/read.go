@@ -5,9 +5,6 @@ import "lockbox/internal/rules/content"
 // A Framing appends the chunk that fill appends, with whatever a frame has around it. If fill fails it appends nothing.
 type Framing func(frame []byte, fill func([]byte) ([]byte, error)) ([]byte, error)
 
-// Bare is the Framing that adds nothing.
-func Bare(frame []byte, fill func([]byte) ([]byte, error)) ([]byte, error) { return fill(frame) }
-
 // Read appends chunks to a frame for as long as that is shorter than end, and returns the ids that it has not reached.
 // A chunk that cannot be read is left out, so whoever needs it has to ask again.
 func (s *Stock) Read(frame []byte, ids []content.ChunkID, end int, framing Framing) (_ []byte, rest []content.ChunkID) {

@@ -101,6 +101,15 @@ func (b *Batch) Add(appendFrame func([]byte) []byte) int {
 	return len(b.data) - start
 }
 
+// AddNext is Add for a function that appends to buf[:0], and returns nil if it has no frame. The size is then zero.
+func (b *Batch) AddNext(next func(buf []byte) []byte) int {
+	size := b.Add(func(data []byte) []byte { return append(data, next(data[len(data):])...) })
+	if size == 0 {
+		b.data = b.data[:len(b.data)-4]
+	}
+	return size
+}
+
 // SendBatch is Send for all of a Batch, which it empties.
 func (p *Pipe) SendBatch(b *Batch) error {
 	if len(b.data) == 0 {
@@ -156,7 +165,7 @@ func (p pipeEnd) Read(b []byte) (int, error) {
 	if !p.dialled {
 		_ = p.stream.SetReadDeadline(time.Now().Add(pipePatience)) // A closed connection fails the read too.
 	}
-	n, err := p.stream.Read(b)
+	n, err := link.ReadWhole(p.stream.Conn, b)
 	if n > beatLen && p.Arriving != nil {
 		p.Arriving()
 	}
@@ -170,7 +179,7 @@ func (p pipeEnd) Write(b []byte) (n int, err error) {
 	var step int
 	for ; err == nil && n < len(b); n += step {
 		_ = p.stream.SetWriteDeadline(time.Now().Add(pipePatience))
-		step, err = p.stream.Write(b[n:min(len(b), n+writeStep)])
+		step, err = link.WriteWhole(p.stream.Conn, b[n:min(len(b), n+writeStep)])
 	}
 	return n, err
 }
