@@ -17,6 +17,24 @@ var errBadEntry = fmt.Errorf("%w: an entry does not fit its list", ErrMalformed)
 // Two Refs can name different parts of one chunk, and so have different
 // children. A walk that skips what it has seen must compare Refs, not IDs.
 func Children(r Ref, sealed []byte) ([]Ref, error) {
+	all, err := Entries(r, sealed)
+	if !r.isSplice() {
+		return all, err
+	}
+	var refs []Ref
+	for _, child := range all {
+		if !slices.Contains(refs, child) {
+			refs = append(refs, child)
+		}
+	}
+	return refs, err
+}
+
+// IsLeaf reports whether r is no list. A spliced leaf has children all the same, which may be larger than itself.
+func (r Ref) IsLeaf() bool { return r.height() == 0 }
+
+// Entries is Children with any repeats. Those of a list tile its bytes, in order.
+func Entries(r Ref, sealed []byte) ([]Ref, error) {
 	buf := newChunkBuffer()
 	defer buf.free()
 	plain, err := open(r, append(buf[:0], sealed...), buf)
@@ -29,9 +47,7 @@ func Children(r Ref, sealed []byte) ([]Ref, error) {
 	pieces, err := parseSplice(r, plain)
 	var refs []Ref
 	for _, p := range pieces {
-		if !slices.Contains(refs, p.chunk) {
-			refs = append(refs, p.chunk)
-		}
+		refs = append(refs, p.chunk)
 	}
 	return refs, err
 }

@@ -31,6 +31,8 @@ type Label struct {
 	// asks for a second signature on it.
 	Checkpoint causal.ID
 	Proposal   bool
+	// Part, if not nil, says of what the parcel has some chunks, whose ids are the body. It claims no content.
+	Part *Part
 	// Report is set in a note, which brings nothing else.
 	Report *Report
 }
@@ -126,7 +128,9 @@ func (l *Label) Append(b []byte) []byte {
 		return append(b, slices.Concat(g.To[:], g.Nonce[:], g.Quotes[0][:], g.Quotes[1][:])...)
 	})
 	checkpoint, sketched := l.Checkpoint != causal.ID{}, l.Report != nil && l.Report.Sketch != nil
-	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early, sketched); {
+	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early, sketched, l.Part != nil); {
+	case l.Part != nil:
+		return l.Part.append(b)
 	case sketched:
 		return l.Report.appendAsks(l.Report.Sketch.Append(b))
 	case l.Report != nil:
@@ -147,8 +151,10 @@ func ParseLabel(b []byte) (*Label, error) {
 	l.Greetings = compact.ReadList(r, func(r *compact.Reader) Greeting {
 		return Greeting{readID[circle.DeviceID](r), readNonce(r), [2]copies.Nonce{readNonce(r), readNonce(r)}}
 	})
-	var note, checkpoint, sketched bool
-	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early, &sketched); {
+	var note, checkpoint, sketched, part bool
+	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early, &sketched, &part); {
+	case part && !note:
+		l.Part = readPart(r)
 	case note:
 		l.Report = readReport(r, sketched)
 	case checkpoint:
@@ -157,7 +163,7 @@ func ParseLabel(b []byte) (*Label, error) {
 		l.Dots, l.Whole, l.Partial, l.Blocked = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 		l.Tips = causal.ReadFrontier(r)
 	}
-	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint || sketched && !note {
+	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint || sketched && !note || part && note {
 		return nil, fmt.Errorf("a parcel's label: %w", compact.ErrMalformed)
 	}
 	return l, nil

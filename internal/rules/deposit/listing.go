@@ -85,6 +85,7 @@ type Listing struct {
 
 	log   *circle.Log
 	items []*Item // the oldest first
+	parts []*Item // likewise, with some that have gone
 	byID  map[parcel.ID]*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
@@ -164,6 +165,7 @@ func (l *Listing) put(e parcel.Entry) *Item {
 		it = cmp.Or(l.sent[e.ID], new(Item))
 		delete(l.sent, e.ID)
 		l.byID[e.ID], l.items = it, append(l.items, it)
+		l.notePart(it)
 	}
 	was := *it
 	if it.Entry, it.unconfirmed = e, false; it.Label != nil {
@@ -183,6 +185,7 @@ func (l *Listing) Read(it *Item, label *Label) {
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
+	l.notePart(it)
 	l.judge(it)
 	l.count(it)
 }

@@ -48,11 +48,15 @@ func (s *Stock) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 
 // Children opens a list that is on this disk.
 func (s *Stock) Children(list content.Ref) ([]content.Ref, error) {
+	return s.open(list, content.Children)
+}
+
+func (s *Stock) open(list content.Ref, parse func(content.Ref, []byte) ([]content.Ref, error)) ([]content.Ref, error) {
 	sealed, err := s.Append(nil, list.ID)
 	if err != nil {
 		return nil, err
 	}
-	children, err := content.Children(list, sealed)
+	children, err := parse(list, sealed)
 	if err != nil {
 		return nil, errors.Join(ErrBadList, err)
 	}

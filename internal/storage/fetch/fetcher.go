@@ -99,6 +99,8 @@ type fetch struct {
 	reserved int64
 	// hopeless is set if a list does not open, or the content does not fit.
 	hopeless, ended bool
+	// part, if not nil, is all that it is to get of the version.
+	part *Part
 }
 
 // A step looks at a chunk or, if closing is set, leaves a list whose chunks have
@@ -133,22 +135,26 @@ func (x *Fetcher) Try(ref content.Ref) (commit lane.Lane, found Finding) {
 func (x *Fetcher) Start(d causal.Dot, ref content.Ref, rank Rank, offered *Source) {
 	t := x.byDot[d]
 	if t == nil {
-		if x.byDot == nil {
-			x.byDot, x.asked = map[causal.Dot]*fetch{}, map[content.ChunkID]*request{}
-		}
 		t = &fetch{dot: d, rank: rank, barred: x.Barred}
 		if ref.Size > Small {
 			t.measuring = !x.reserve(t, ref.Size)
 		}
-		x.restart(t, ref)
-		x.fetches, x.byDot[d] = append(x.fetches, t), t
-		x.dots.Add(d)
-		x.count(t, 1)
+		x.add(t, ref)
 	}
 	if x.Promote(d, rank); offered != nil {
 		t.offered = offered
 	}
 	x.advance(t)
+}
+
+func (x *Fetcher) add(t *fetch, ref content.Ref) {
+	if x.byDot == nil {
+		x.byDot, x.asked = map[causal.Dot]*fetch{}, map[content.ChunkID]*request{}
+	}
+	x.restart(t, ref)
+	x.fetches, x.byDot[t.dot] = append(x.fetches, t), t
+	x.dots.Add(t.dot)
+	x.count(t, 1)
 }
 
 // reserve reports whether a fetch has room beside those that are as pressing, so
@@ -194,6 +200,9 @@ func btoi(b bool) int {
 
 func (x *Fetcher) restart(t *fetch, ref content.Ref) {
 	t.root, t.stack, t.missing, t.opened = ref, []step{{ref: ref}}, nil, nil
+	if t.part != nil {
+		t.stack = t.part.steps()
+	}
 	t.lacked, t.generation = t.inFlight, x.Stock.Chunks.Generation()
 }
 
@@ -203,10 +212,14 @@ func (x *Fetcher) Stop(d causal.Dot) bool {
 	if t == nil {
 		return false
 	}
+	complete := t.complete()
 	t.ended, t.stack, t.missing, t.opened = true, nil, nil, nil
 	delete(x.byDot, d)
 	x.dots.Remove(d)
 	x.count(t, -1)
+	if t.part != nil {
+		t.part.Ended(complete, slices.Contains(t.failed, t.part.From))
+	}
 	return true
 }
 
@@ -229,14 +242,14 @@ func (x *Fetcher) Dots() causal.Set { return slices.Clone(x.dots) }
 // on its way, or no chunk of it has been found missing.
 func (x *Fetcher) Finishing(d causal.Dot) bool {
 	t := x.byDot[d]
-	return t != nil && (t.inFlight > 0 && t.root.Size <= Small || t.lacked == 0)
+	return t != nil && t.part == nil && (t.inFlight > 0 && t.root.Size <= Small || t.lacked == 0)
 }
 
 // Walking reports whether some content may be all here, and not yet found to be, or
 // is being put together from parts of which no source has all.
 func (x *Fetcher) Walking() bool {
 	return slices.ContainsFunc(x.fetches, func(t *fetch) bool {
-		return !t.ended && (t.walkable() || t.inFlight > 0 && !slices.ContainsFunc(x.sources, func(s *Source) bool { return s.Holds(t.dot) }))
+		return !t.ended && t.part == nil && (t.walkable() || t.inFlight > 0 && !slices.ContainsFunc(x.sources, func(s *Source) bool { return s.Holds(t.dot) }))
 	})
 }
 
@@ -294,7 +307,9 @@ func (x *Fetcher) advance(t *fetch) {
 	}
 	if t.complete() {
 		x.Stop(t.dot)
-		x.Whole(t.dot, t.commit)
+		if t.part == nil {
+			x.Whole(t.dot, t.commit)
+		}
 	} else if had == 0 && len(t.missing) > 0 || t.inFlight == 0 {
 		for _, s := range x.sources {
 			if s.hasRoom() && t.servedBy(s) {
