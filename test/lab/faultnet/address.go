@@ -1,7 +1,7 @@
 // Package faultnet carries a party's datagrams and connections over real sockets,
 // with the link and the silent partitions of a plan. Datagrams, which carry all
 // that devices send each other directly, meet a link that acts on packets.
-// Connections meet its delay and rate only.
+// Connections meet its delay and rate, and its losses by way of a model of TCP.
 //
 // Each party has a made-up address in the IPv6 documentation range, so nothing
 // that it announces or dials can lead outside the run. A process has one real

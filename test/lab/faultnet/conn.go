@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"lockbox/test/wan"
 )
 
 const (
@@ -26,7 +28,7 @@ const (
 	recheck = 2 * time.Millisecond
 )
 
-// conn is a real socket behind a delay line. Delay, the upload cap and
+// conn is a real socket behind a delay line. Delay, loss, the upload cap and
 // partitions act on the sending side, so that a reset still discards what has
 // not left. The download cap acts on the reading side. An idle conn has no
 // goroutine, timer or buffer.
@@ -39,7 +41,8 @@ type conn struct {
 	readBy, writeBy atomic.Int64 // deadlines in Unix nanoseconds, or 0
 	closed          atomic.Bool
 	noLinger        atomic.Bool
-	writing         sync.Mutex // keeps one Write's segments together
+	writing         sync.Mutex // keeps one Write's segments together, and guards tcp
+	tcp             wan.TCP
 
 	mu       sync.Mutex
 	line     []segment
@@ -108,7 +111,8 @@ func (c *conn) Write(p []byte) (int, error) {
 		up, _ := c.host.caps()
 		gone := c.host.up.reserve(up.Transfer(len(data)))
 		link := c.host.sw.link(c.host.party, c.peer)
-		if err := c.enqueue(segment{bytes.Clone(data), gone.Add((link.RTT() + rand.N(link.Jitter()+1)) / 2)}); err != nil {
+		due := c.tcp.Send(gone, len(data), link.RTT()+rand.N(link.Jitter()+1), func() bool { return rand.Float64() < link.Loss })
+		if err := c.enqueue(segment{bytes.Clone(data), due}); err != nil {
 			return sent, err
 		}
 		sent += len(data)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -57,7 +58,7 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, fmt.Errorf("dial %s: %w", addr, syscall.EHOSTUNREACH)
 	}
 	h.waitThaw()
-	for retry := synRetry; h.sw.cut(h.party, peer); retry = min(2*retry, longestRetry) {
+	for retry := synRetry; h.sw.cut(h.party, peer) || h.losesSYN(peer); retry = min(2*retry, longestRetry) {
 		if !pace.Sleep(ctx, retry) {
 			return nil, ctx.Err()
 		}
@@ -76,6 +77,11 @@ func (h *Host) Dial(ctx context.Context, addr string) (net.Conn, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// losesSYN decides whether a dial's first packet, or the answer, is lost.
+func (h *Host) losesSYN(peer Party) bool {
+	return min(rand.Float64(), rand.Float64()) < h.sw.link(h.party, peer).Loss
 }
 
 func (h *Host) allowed(peer Party, inbound bool) bool {

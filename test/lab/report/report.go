@@ -182,7 +182,7 @@ func slowest(p *plan.Plan, waits []check.Wait, slow []check.SlowSave) []string {
 func approximations(v *check.Verdict, run *record.Run) []string {
 	notes := []string{}
 	if v.Plan.Link != (plan.Link{}) || v.Plan.HasDays() {
-		notes = append(notes, "The link acts on the UDP packets between devices, on top of the real network, and its timers run up to 1 ms late. TCP, which hubs and relays use, meets its delay and rate, but no slow start or loss.")
+		notes = append(notes, "The link acts on UDP packets, on top of the real network, and its timers run up to 1 ms late. TCP meets its delay, rate and loss by way of a model of CUBIC.")
 	}
 	has := func(kinds ...plan.Action) bool {
 		return slices.ContainsFunc(v.Plan.Circles, func(c *plan.Circle) bool {
