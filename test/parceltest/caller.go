@@ -17,6 +17,8 @@ type Caller struct {
 	*Member
 	Partial atomic.Bool // as the last listing said
 	Short   atomic.Bool // likewise
+	Quota   atomic.Int64
+	Rooms   atomic.Pointer[parcel.Rooms]
 
 	pipe    *wire.Pipe
 	codec   parcel.Codec
@@ -66,6 +68,8 @@ func (c *Caller) note(l *parcel.Listing) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.Short.Store(l.Short)
+	c.Quota.Store(l.Quota)
+	c.Rooms.Store(l.Rooms)
 	if c.Partial.Store(l.Partial); l.Reset {
 		clear(c.listed)
 	}
@@ -114,6 +118,12 @@ type Save struct {
 func (m *Member) NewSave(n, size int) Save {
 	chunks := Chunks(n, size)
 	return Save{m.Save(chunks...), chunks}
+}
+
+// NewMarkedSave is NewSave for a parcel with marks, which come first in its content.
+func (m *Member) NewMarkedSave(marks parcel.Marks, n, size int) Save {
+	chunks := Chunks(n, size)
+	return Save{m.Seal(parcel.Contents{Label: Random(100), Body: Random(400), Marks: &marks}, chunks...), append(marks.Chunks(), chunks...)}
 }
 
 // Deposit returns nil once the depot holds a save.

@@ -34,6 +34,8 @@ type account struct {
 	whole      atomic.Bool  // and enough of them have given all that they hold
 	cutOff     atomic.Bool  // all of them have been unheard, and none has given anything since
 	short      atomic.Bool  // see reckon
+	pinched    atomic.Bool  // the disk has less room than its quota
+	cramped    atomic.Bool  // and most of that is used, so what would give way must be freed ahead of need
 	setBack    atomic.Bool  // it has lost or refused something in this run
 	collecting atomic.Bool  // from another keeper, in bulk
 	unpassed   atomic.Int64 // bytes of members' chunks since the other keepers were last offered any
@@ -46,6 +48,7 @@ type account struct {
 	counted  bool         // the packs know its places
 	stored   int          // bytes of pages
 	owed     int64        // as its book last said
+	used     int64        // likewise
 	sources  []org.Key    // the keepers that have given all, until it is whole
 	missed   []org.Key    // the keepers that have been silent, and have not given all since
 	setbacks uint64
@@ -91,8 +94,11 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 		}
 	}
 	seq := a.book.Seq()
-	a.book.Follow(d.hub.Log(a.id), d.hub.Quota(), time.Now())
-	a.book.Partial, a.book.Short = a.partial(), a.short.Load()
+	a.tally(a.book.Used(), a.book.Owed())
+	now := time.Now()
+	quota, headroom := a.quota(now)
+	a.book.Follow(d.hub.Log(a.id), quota, now)
+	a.book.Partial, a.book.Short, a.book.Headroom = a.partial(), a.short.Load(), headroom
 	f(a.book)
 	if changes := a.book.Changes(); changes.Size() > 0 {
 		a.stored += changes.Size()
@@ -107,14 +113,15 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 	a.laden.Store(a.book.Used() > 0)
 	a.damaged.Store(a.book.Damaged())
 	a.seq.Store(a.book.Seq())
-	a.owe(a.book.Owed())
+	a.tally(a.book.Used(), a.book.Owed())
 	d.cache.touch(a)
 	return nil
 }
 
-func (a *account) owe(bytes int64) {
-	a.depot.owed.Add(bytes - a.owed)
-	a.owed = bytes
+func (a *account) tally(used, owed int64) {
+	a.depot.used.Add(used - a.used)
+	a.depot.owed.Add(owed - a.owed)
+	a.used, a.owed = used, owed
 }
 
 func (a *account) load() error {
@@ -205,7 +212,7 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 	a.depot.packs.Free(places...)
 	a.empty.Store(true)
 	a.laden.Store(false)
-	a.owe(0)
+	a.tally(0, 0)
 	return nil
 }
 

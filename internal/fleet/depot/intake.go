@@ -116,7 +116,7 @@ func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
 	var wanted, last bool
 	if _, err := t.account.use(secondHand, func(b *rules.Book) {
 		collector, ok := t.party.(*rules.Collector)
-		wanted, last = !t.party.Over() && b.Wants(chunk, in.bytes), ok && collector.Awaited() <= len(in.pending)+1
+		wanted, last = t.party.Wants(b, chunk, in.bytes), ok && collector.Awaited() <= len(in.pending)+1
 	}); err != nil || !wanted {
 		return false, err
 	}

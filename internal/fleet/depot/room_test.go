@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/parcel"
 	"lockbox/test/parceltest"
 )
@@ -61,6 +62,31 @@ func TestAFileThatTheDiskCannotHoldLeavesRoom(t *testing.T) {
 		small := w.save(h, 1)
 		w.Pass(6 * time.Minute)
 		w.holds(h, small, w.save(h, large))
+	})
+}
+
+func TestAShortDiskIsListedAsTheQuota(t *testing.T) {
+	run(t, 1, func(t *testing.T, w *world) {
+		h, total := w.Hubs[0], int64(2*large*chunkSize)
+		w.restart(h, func() { h.Disk = smallDisk{h.Disk.(disk.Dir), total} })
+		c, bulk := w.call(h, w.a), must.Get(w.dial(h, w.a, true))
+		fill := func(marks parcel.Marks) error {
+			must.Get(c.Listed())
+			room := c.Rooms.Load().Of(marks, []circle.DeviceID{w.c.ID})
+			if quota := c.Quota.Load(); quota > total*9/10 || room < total*2/3 {
+				t.Fatalf("a disk of %d bytes has a quota of %d, and offers %d", total, quota, room)
+			}
+			return bulk.Deposit(c.NewMarkedSave(marks, int((room-2000)/chunkSize), chunkSize))
+		}
+		w.Check(fill(parcel.Marks{Has: []circle.DeviceID{w.b.ID}}))
+		w.Pass(2 * time.Second)
+		for tries := 0; fill(parcel.Marks{}) != nil; tries++ { // The copy's packs take some minutes to go.
+			if tries == 1 {
+				t.Fatal("a file with one copy does not get the room of one with two")
+			}
+			w.Pass(5 * time.Minute)
+		}
+		w.Check(c.Deposit(c.NewMarkedSave(parcel.Marks{Own: true}, 1, 1000)))
 	})
 }
 

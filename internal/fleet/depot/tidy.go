@@ -33,8 +33,10 @@ type tidier struct {
 }
 
 func (t *tidier) tidy(ctx context.Context) error {
+	defer t.retell()
 	tight, age := !t.room(true), packAge
-	if tight {
+	cramped := slices.ContainsFunc(t.accounts(), func(a *account) bool { return a.cramped.Load() })
+	if tight || cramped {
 		age = 0
 	}
 	t.urgent.Retire(age)
@@ -44,7 +46,7 @@ func (t *tidier) tidy(ctx context.Context) error {
 	}
 	err := errors.Join(t.sweep(ctx), t.lookAgain(ctx))
 	_, waste := t.packs.Sparse()
-	cause := t.losses.Load() || tight || waste > t.packs.Usage().Live/4
+	cause := t.losses.Load() || tight || cramped || waste > t.packs.Usage().Live/4
 	if since := time.Since(t.lastRound); since >= roundEvery || cause && since >= 4*t.took {
 		began := time.Now()
 		err = errors.Join(err, t.round(ctx, tight))
@@ -94,7 +96,7 @@ func (t *tidier) round(ctx context.Context, tight bool) error {
 			if !b.Damaged() || t.sought[a] { // It gives up what has long been missing.
 				b.Tend()
 			}
-			if tight && !t.packs.Drains() { // Otherwise a file that is larger than the home passes in several tries.
+			if (tight || a.cramped.Load()) && !t.packs.Drains() { // Otherwise a file that is larger than the home passes in several tries.
 				b.Squeeze()
 			}
 		})

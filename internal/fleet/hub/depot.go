@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// personalQuota leaves the limit to the disk.
+	// personalQuota is more than any disk, whose room the depot gives as the quota.
 	personalQuota = 1 << 50
 	// wakingTime is how long a hub that has stood still needs the keepers' answer, whatever it knew before.
 	wakingTime = time.Minute

@@ -31,10 +31,8 @@ func Read(codec *parcel.Codec, b []byte) Input {
 	return Input{Frame: frame}
 }
 
-// Wants reports whether the book would take a chunk of the bulk lane, after so many bytes that are on their way.
-// If so, a shell may store the chunk at its leisure and then call Enter, in place of Receive.
-func (b *Book) Wants(c *parcel.Chunk, after int) bool {
-	return len(c.Data) > 0 && b.lacks(c.ID) && b.room(after+len(c.Data), true, nil) == 0
+func (b *Book) wants(c *parcel.Chunk, after int, u *upload) bool {
+	return len(c.Data) > int(parcel.MaxMark) && b.lacks(c.ID) && b.room(after+len(c.Data), true, u) == 0
 }
 
 // Enter takes a chunk that has been stored. Chunks belong to no epoch.
@@ -42,6 +40,10 @@ func (b *Book) Enter(id content.ChunkID, place Place) {
 	c := b.chunk(id)
 	c.time = b.now
 	b.placeChunk(c, place)
+	if c.users == 0 && len(c.claims) == 0 {
+		c.fresh = true
+		c.loosen(b.unknown())
+	}
 	b.recordChunk(c)
 }
 
@@ -63,8 +65,8 @@ func (b *Book) offer(ids ...content.ChunkID) (lacking []content.ChunkID) {
 }
 
 func (b *Book) addChunk(f *parcel.Chunk, bulk bool, u *upload, put Put) parcel.Code {
-	defer b.claim(u, f.ID)
-	if len(f.Data) == 0 || b.offer(f.ID) == nil {
+	defer b.adopt(u, f.ID)
+	if len(f.Data) == 0 || b.marks.has(f.ID) || b.offer(f.ID) == nil {
 		return 0
 	} else if code := b.room(len(f.Data), bulk, u); code != 0 {
 		return code
@@ -158,35 +160,36 @@ func (b *Book) deposit(from circle.DeviceID, a *arrival, put Put) *parcel.Refusa
 func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 	e := &entry{id: a.Parcel.ID, depositor: a.Depositor, time: a.time, note: a.IsNote(), gone: true}
 	e.holders = make([]holder, 0, len(a.Recipients))
-	ended, removed := Ended(b.log), b.log.RemovedSince(a.Heads)
+	removed := b.log.RemovedSince(a.Heads)
 	for _, r := range a.Recipients {
 		h := holder{Tenure: Tenure{r.Device, r.KEM}}
-		if h.removed = slices.Contains(ended, h.Tenure) || slices.Contains(removed, r.Device); !h.removed && !b.log.Live(r.Device) {
+		if h.removed = slices.Contains(b.ended, h.Tenure) || slices.Contains(removed, r.Device); !h.removed && !b.log.Live(r.Device) {
 			return &parcel.Refusal{Code: parcel.Bad}
 		} else if !h.removed && !a.baseOnly && !e.note && a.slip(r.Device) < 0 {
 			return &parcel.Refusal{Code: parcel.Bad}
 		}
 		e.holders = append(e.holders, h)
 	}
+	marks := b.marks.read(e, a.Chunks)
 	if old := b.parcels[e.id]; old == nil || old.place.lost() {
-		u := &upload{deposited: a.deposited}
-		b.claim(u, a.Chunks...)
-		// Notes are few, and must pass a full depot, or no member would hear what the others have.
-		if code := b.room(len(a.Data), false, u); code == parcel.Off || code != 0 && (!e.note || b.weight > 2*b.maxWeight()) {
+		if code := b.makeRoom(e, a, len(marks) > 0); code != 0 {
 			return &parcel.Refusal{Code: code}
 		}
 	}
 	if refusal := b.missing(a); refusal != nil {
 		return refusal
+	} else if !b.storeMarks(marks, put) {
+		return &parcel.Refusal{Code: parcel.Full}
 	}
 	old := b.parcels[e.id]
 	if old != nil && !old.cleared {
 		e = old
 	}
 	if e.place.lost() {
-		if b.setPlace(&e.place, put(a.Data)); e.place.lost() {
-			return &parcel.Refusal{Code: parcel.Full}
-		}
+		b.placeParcel(e, put(a.Data))
+	}
+	if e.place.lost() {
+		return &parcel.Refusal{Code: parcel.Full}
 	}
 	b.changes.Records = slices.Grow(b.changes.Records, 256+64*len(e.holders))
 	b.changes.Slips = slices.Grow(b.changes.Slips, cellSize*len(a.Slips))
@@ -198,8 +201,33 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 	return nil
 }
 
+// makeRoom says why a parcel that is not here does not fit, or returns zero.
+func (b *Book) makeRoom(e *entry, a *arrival, marked bool) parcel.Code {
+	if !e.note {
+		said := &parcel.Entry{Depositor: e.depositor, Marks: e.marks, Receipts: a.receipts, Slips: make([]circle.DeviceID, 0, len(e.holders))}
+		for i := range e.holders {
+			if h := &e.holders[i]; !h.removed {
+				said.Slips = append(said.Slips, h.Device)
+			}
+		}
+		return b.roomFor(a, &upload{said: said, marked: marked, deposited: a.deposited})
+	}
+	switch { // Notes are few, and must pass a full depot, or no member would hear what the others have.
+	case b.quota == 0 && !a.deposited:
+		return parcel.Off
+	case b.weight > 2*weightFor(b.quota) && (!a.deposited || b.weight > weightFor(DefaultQuota)):
+		return parcel.Full
+	}
+	return 0
+}
+
+// absent is offer for a parcel's list, whose marks the depot can make itself.
+func (b *Book) absent(list []content.ChunkID) []content.ChunkID {
+	return slices.DeleteFunc(b.offer(list...), b.marks.has)
+}
+
 func (b *Book) missing(a *arrival) *parcel.Refusal {
-	r := &parcel.Refusal{Code: parcel.Missing, Chunks: b.offer(a.Chunks...), Bases: b.missingBases(a)}
+	r := &parcel.Refusal{Code: parcel.Missing, Chunks: b.absent(a.Chunks), Bases: b.missingBases(a)}
 	r.Chunks = r.Chunks[:min(len(r.Chunks), parcel.MaxIDs)]
 	if len(r.Chunks)+len(r.Bases) == 0 {
 		return nil
@@ -218,10 +246,10 @@ func (b *Book) missingBases(a *arrival) []parcel.ID {
 // add enters an entry, in place of any that has been cleared.
 func (b *Book) add(e, old *entry, a *arrival) {
 	if old != nil {
-		e.holders, e.seq = old.holders, old.seq
+		e.holders, e.guests, e.seq = old.holders, old.guests, old.seq
 		b.weight -= old.weight()
 	}
-	e.size = int64(len(a.Data))
+	e.room, e.size = b.roomOf(e), int64(len(a.Data))
 	e.chunks = make([]*chunk, len(a.Chunks))
 	for i, id := range a.Chunks {
 		e.chunks[i] = b.chunks[id]
@@ -236,13 +264,18 @@ func (b *Book) add(e, old *entry, a *arrival) {
 }
 
 func (b *Book) count(e *entry) {
+	b.use(e, 1)
+	b.weight += e.weight()
+	b.callers.hear(e)
+}
+
+func (b *Book) use(e *entry, more int) {
 	for _, c := range e.chunks {
-		b.useChunk(c, 1)
+		b.useChunk(c, more)
 	}
 	for _, base := range e.bases {
-		base.users++
+		base.users += more
 	}
-	b.weight += e.weight()
 }
 
 // address gives an entry the slips that came with it.

@@ -38,10 +38,11 @@ type Collector struct {
 	gatherer gatherer
 	upload   *upload
 	arrived  []*arrival
-	lacking  []content.ChunkID // of those, and not yet asked for
-	awaited  int               // chunks that have been
-	ahead    []content.ChunkID // offered, and in no parcel yet
-	spare    bool              // only those are left, and they may be done without
+	lacking  []content.ChunkID                 // of those, and not yet asked for
+	wanters  map[content.ChunkID]*parcel.Entry // the parcel for which each was first lacking
+	awaited  int                               // chunks that have been
+	ahead    []content.ChunkID                 // offered, and in no parcel yet
+	spare    bool                              // only those are left, and they may be done without
 }
 
 // Collect starts a visit. The cursor is from the last whole one on that lane, or zero.
@@ -131,7 +132,7 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 		}
 		if c.awaited < 0 {
 			return false
-		} else if code := b.addChunk(f, c.bulk, c.upload, put); code != 0 {
+		} else if code := b.addChunk(f, c.bulk, c.uploading(f.ID), put); code != 0 {
 			if c.lacking = nil; !c.spare {
 				c.fail(code)
 			}
@@ -144,13 +145,25 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 	return true
 }
 
+// Wants is part of Party.
+func (c *Collector) Wants(b *Book, chunk *parcel.Chunk, after int) bool {
+	return !c.over && b.wants(chunk, after, c.uploading(chunk.ID))
+}
+
+// uploading returns the upload, set for one chunk. One that comes unasked is for the next parcel.
+func (c *Collector) uploading(id content.ChunkID) *upload {
+	c.upload.said = c.wanters[id]
+	if c.upload.said == nil && len(c.asked) > 0 {
+		c.upload.said = &c.asked[0]
+	}
+	return c.upload
+}
+
 func (c *Collector) fail(code parcel.Code) { c.code = cmp.Or(c.code, code) }
 
 func (c *Collector) read(b *Book, l *parcel.Listing) {
 	for _, theirs := range l.Entries {
-		for _, r := range theirs.Receipts {
-			b.heed(theirs.ID, r)
-		}
+		b.heed(theirs.ID, theirs.Receipts...)
 		if b.needs(&theirs) {
 			c.wanted = append(c.wanted, theirs)
 		}
@@ -178,7 +191,7 @@ func (b *Book) needs(theirs *parcel.Entry) bool {
 		return false
 	case e == nil || e.damaged:
 		return true
-	case e.gone && e.copies() >= 2:
+	case e.gone && (e.mayGo() || !b.expect(theirs).sealed): // A book that is loaded has lost the marks of what has gone.
 		return false
 	}
 	return slices.ContainsFunc(e.holders, func(h holder) bool {
@@ -224,8 +237,21 @@ func (c *Collector) arrive(b *Book, a *arrival) {
 	a.Data = slices.Clone(a.Data) // The shell may read the next frame into the same buffer.
 	a.time, a.receipts, a.baseOnly = listed.Time, listed.Receipts, listed.Base || len(a.Slips) == 0
 	a.deposited = true
-	b.claim(c.upload, a.Chunks...)
-	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, b.offer(a.Chunks...)...)
+	c.upload.said = &listed
+	b.adopt(c.upload, a.Chunks...)
+	for _, r := range a.Recipients {
+		if b.log.Live(r.Device) {
+			b.marks.meet(r.Device)
+		}
+	}
+	lacking := b.absent(a.Chunks)
+	if c.wanters == nil && len(lacking) > 0 {
+		c.wanters = map[content.ChunkID]*parcel.Entry{}
+	}
+	for _, id := range lacking {
+		c.wanters[id] = cmp.Or(c.wanters[id], &listed)
+	}
+	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, lacking...)
 	for _, id := range b.missingBases(a) {
 		switch {
 		case c.round[id]:
@@ -259,9 +285,7 @@ func (c *Collector) admit(b *Book, put Put) {
 		admit(a.Parcel.ID)
 	}
 	for _, a := range c.arrived { // Only now, or a base might go before the parcel that needs it has come.
-		for _, r := range a.receipts {
-			b.heed(a.Parcel.ID, r)
-		}
+		b.heed(a.Parcel.ID, a.receipts...)
 	}
-	c.arrived = nil
+	c.arrived, c.wanters = nil, nil
 }

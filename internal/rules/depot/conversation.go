@@ -16,6 +16,9 @@ const (
 // A Party is a depot's side of a connection: a Conversation or a Collector.
 type Party interface {
 	Receive(*Book, Input, Put)
+	// Wants reports whether the book would take a chunk of the bulk lane, after so many bytes that are on their way.
+	// If so, a shell may store the chunk at its leisure, call Book.Enter, and then pass Receive a Chunk with no Data.
+	Wants(b *Book, c *parcel.Chunk, after int) bool
 	Next(*Book) []Output
 	End(parcel.Code)
 	Over() bool
@@ -24,6 +27,9 @@ type Party interface {
 // A Conversation is a depot's side of one with a member, or with a keeper that
 // collects. It holds no part of the Book, which may be loaded afresh between calls.
 type Conversation struct {
+	// Before5, if set before any use, says that the caller knows nothing of marks or guests.
+	Before5 bool
+
 	device circle.DeviceID
 	keeper bool
 
@@ -32,8 +38,9 @@ type Conversation struct {
 	over     bool
 	gatherer gatherer
 	upload   *upload
-	asking   bool        // the last frame was an Ask
-	dropping parcel.Code // why chunks have been dropped since the last deposit
+	marks    *parcel.Marks // the last that were sent
+	asking   bool          // the last frame was an Ask
+	dropping parcel.Code   // why chunks have been dropped since the last deposit
 	replies  []parcel.Frame
 	wanted   []want
 	owed     int
@@ -117,19 +124,50 @@ func (c *Conversation) want(f *parcel.Get) {
 	}
 }
 
+// Wants is part of Party.
+func (c *Conversation) Wants(b *Book, chunk *parcel.Chunk, after int) bool {
+	return c.open(b) && !c.keeper && b.wants(chunk, after, c.uploading())
+}
+
+// uploading returns the upload that the next chunks are part of.
+func (c *Conversation) uploading() *upload {
+	if c.upload == nil {
+		c.upload = &upload{said: &parcel.Entry{Depositor: c.device}}
+	}
+	if c.marks != nil {
+		c.upload.said.Marks, c.upload.marked = *c.marks, true
+	}
+	return c.upload
+}
+
+// takeMark notes a chunk that is one.
+func (c *Conversation) takeMark(b *Book, f *parcel.Chunk) {
+	var marks parcel.Marks
+	if c.marks != nil {
+		marks = *c.marks
+	}
+	if marks.Add(f.Data) {
+		c.marks = new(marks)
+		for _, m := range b.log.Members() {
+			b.marks.meet(m.ID)
+		}
+	}
+}
+
 // take reports whether the frame is one that a member may send.
 func (c *Conversation) take(b *Book, in Input, put Put) bool {
 	_, asks := in.Frame.(*parcel.Ask)
-	if c.upload == nil || asks && !c.asking { // A large file starts so.
-		c.upload = new(upload)
+	if asks && !c.asking { // A large file starts so.
+		c.upload = nil
 	}
 	switch c.asking = asks; f := in.Frame.(type) {
 	case *parcel.Ask:
-		b.claim(c.upload, f.Chunks...)
+		b.adopt(c.uploading(), f.Chunks...)
 		b.bring(f.Chunks...)
 		c.reply(&parcel.Lacks{Chunks: b.offer(f.Chunks...)})
 	case *parcel.Chunk:
-		if code := b.addChunk(f, c.hello.Bulk, c.upload, put); code != 0 && c.dropping == 0 {
+		c.takeMark(b, f)
+		if code := b.addChunk(f, c.hello.Bulk, c.uploading(), put); code != 0 && c.dropping == 0 {
 			c.dropping = code
 			c.reply(&parcel.Refusal{Code: code})
 		}
@@ -257,6 +295,11 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		c.listed, c.seq = true, b.seq
 	}
 	l.Cursor = b.cursor(c.seq)
+	if c.Before5 { // It takes all that has no receipt for room that it cannot have.
+		l.Used = max(0, l.Used-b.unsigned)
+	} else if !c.keeper && !l.More {
+		l.Rooms = b.rooms(c.device)
+	}
 	return l
 }
 
@@ -285,16 +328,23 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 		return out
 	} else if h := e.holder(c.device); h != nil && h.capsule != nil {
 		return []Output{{Frame: &parcel.Delivery{ID: e.id, Slip: h.slip()}, Place: e.place, head: w.head}}
+	} else if !c.Before5 && !e.gone && e.hosts(c.device) { // It may have been given the key.
+		return []Output{{Frame: &parcel.Delivery{ID: e.id}, Place: e.place, head: w.head}}
 	}
 	return []Output{{Frame: &parcel.Delivery{ID: e.id}}}
 }
 
+func (e *entry) list() []content.ChunkID {
+	ids := make([]content.ChunkID, len(e.chunks))
+	for i, c := range e.chunks {
+		ids[i] = c.id
+	}
+	return ids
+}
+
 // sealed returns all of a parcel but its bytes.
 func (e *entry) sealed() *parcel.Sealed {
-	s := &parcel.Sealed{ID: e.id, Chunks: make([]content.ChunkID, 0, len(e.chunks)), Slips: make([]parcel.Slip, 0, len(e.holders))}
-	for _, c := range e.chunks {
-		s.Chunks = append(s.Chunks, c.id)
-	}
+	s := &parcel.Sealed{ID: e.id, Chunks: e.list(), Slips: make([]parcel.Slip, 0, len(e.holders))}
 	for i := range e.holders {
 		if h := &e.holders[i]; h.capsule != nil {
 			s.Slips = append(s.Slips, h.slip())

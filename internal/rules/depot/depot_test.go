@@ -77,8 +77,8 @@ func TestOnlyWhatTwoMembersHaveIsDropped(t *testing.T) {
 	for name, press := range map[string]func(*world, *Memory){
 		"time": func(w *world, m *Memory) { w.now = w.now.Add(Retention + time.Hour); m.Tend() },
 		"quota": func(w *world, m *Memory) {
-			m.SetQuota(1)
-			chunks := parceltest.Chunks(1, 100)
+			m.SetQuota(m.Summary().Bytes)
+			chunks := parceltest.Chunks(100, 100)
 			if code := w.call(m, w.a).try(w.a.Save(chunks...), chunks...); code != parcel.Full {
 				w.Fatalf("a full depot says %v", code)
 			}

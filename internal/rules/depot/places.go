@@ -38,7 +38,7 @@ func (b *Book) Move(to func(Place) Place) {
 	}
 	for _, e := range b.changed.Scan {
 		if moves(e.place) {
-			b.setPlace(&e.place, to(e.place))
+			b.placeParcel(e, to(e.place))
 			b.recordState(e)
 			b.damaged = b.damaged || e.place.lost()
 		}

@@ -117,6 +117,9 @@ func (b *Book) Snapshot() Pages {
 				written[h.capsule] = true
 			}
 		}
+		for _, g := range e.guests {
+			b.changes.Slips = appendGuest(b.changes.Slips, e, g)
+		}
 	}
 	return b.changes.Pages
 }
@@ -138,6 +141,8 @@ func Load(run uint64, p Pages) (*Book, error) {
 func (b *Book) recount(slips []byte) {
 	b.seq = b.floor
 	for _, e := range b.changed.Scan {
+		b.marks.read(e, e.list())
+		e.room = b.roomOf(e)
 		b.count(e)
 		b.reckon(e)
 		b.seq, b.used, b.damaged = max(b.seq, e.seq), b.used+e.place.held(), b.damaged || e.damaged
@@ -149,9 +154,14 @@ func (b *Book) recount(slips []byte) {
 		if b.used, b.loose = b.used+c.place.held(), b.loose+c.place.held(); c.place.lost() && c.users == 0 {
 			delete(b.chunks, id)
 			b.weight -= chunkWeight
+		} else if c.users == 0 {
+			c.loosen(b.unknown())
 		}
 	}
 	b.loadSlips(slips)
+	for _, e := range b.changed.Scan {
+		b.rank(e)
+	}
 }
 
 func (b *Book) replay(r *compact.Reader) {
@@ -183,7 +193,7 @@ func (b *Book) replay(r *compact.Reader) {
 }
 
 func (b *Book) readParcel(r *compact.Reader, id parcel.ID) *entry {
-	e := &entry{id: id, depositor: circle.DeviceID(r.Fixed(32)), time: r.Varint(), size: r.Varint()}
+	e := &entry{id: id, depositor: circle.DeviceID(r.Fixed(32)), time: r.Varint(), size: r.Varint(), room: b.shared}
 	r.Flags(&e.note)
 	e.holders = make([]holder, r.UpTo(parcel.MaxRecipients))
 	for i := range e.holders {

@@ -16,7 +16,7 @@ import (
 //
 //	device · KEM sum · part · payload · CRC-32C
 //
-// Part 0 is a slip: a capsule's id, a parcel's id and a wrap. The others are a capsule's id and a piece of it.
+// Part 0 is a slip: a capsule's id, a parcel's id and a wrap. The next are a capsule's id and a piece of it. See also guestPart.
 const (
 	tenureSize  = 32 + len(parcel.KEMSum{})
 	payloadSize = len(parcel.ID{}) + len(capsuleID{}) + parcel.WrapSize
@@ -139,6 +139,9 @@ func (b *Book) loadSlips(slips []byte) {
 	pieced := map[capsuleID]*parcel.Capsule{}
 	for c := range slices.Chunk(cell(slips), cellSize) {
 		if !c.sound() {
+			continue
+		} else if c[tenureSize] == guestPart {
+			b.loadGuest(c)
 			continue
 		}
 		part, id := int(c[tenureSize]), capsuleID(c[tenureSize+1:])

@@ -51,6 +51,8 @@ func (w *world) restart(m *Memory) *Memory {
 	if stored != old.used {
 		w.Fatalf("%d bytes are stored, and %d counted", stored, old.used)
 	}
+	w.checkRooms(old)
+	w.checkRooms(loaded)
 	return next
 }
 
@@ -69,6 +71,7 @@ type caller struct {
 	codec   parcel.Codec
 	held    map[parcel.ID]parcel.Entry
 	cursor  parcel.Cursor
+	last    *parcel.Listing
 	resets  int
 	entries int
 }
@@ -95,7 +98,8 @@ func (c *caller) say(frames ...parcel.Frame) (answers []parcel.Frame) {
 			answers = append(answers, f)
 			continue
 		}
-		if c.cursor = l.Cursor; l.Reset {
+		c.cursor, c.last = l.Cursor, l
+		if l.Reset {
 			c.resets++
 			clear(c.held)
 		}

@@ -95,7 +95,7 @@ func (c *Codec) read(r *compact.Reader) Frame {
 		return &Get{readIDs[ID](r, MaxIDs), readIDs[ID](r, MaxIDs), chunks()}
 	case kindDelivery:
 		f := &Delivery{ID: readID[ID](r), Data: r.Bytes()}
-		if len(f.Data) > 0 {
+		if len(f.Data) > 0 && r.More() {
 			f.Slip = c.got.readSlip(r)
 		}
 		return f
@@ -152,7 +152,8 @@ func (f *Get) append(b []byte, _ *capsules) []byte {
 }
 
 func (f *Delivery) append(b []byte, sent *capsules) []byte {
-	if b = compact.AppendBytes(appendID(append(b, kindDelivery), f.ID), f.Data); len(f.Data) == 0 {
+	b = compact.AppendBytes(appendID(append(b, kindDelivery), f.ID), f.Data)
+	if len(f.Data) == 0 || f.Slip.Capsule == nil {
 		return b
 	}
 	return sent.appendSlip(b, f.Slip)

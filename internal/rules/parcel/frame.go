@@ -108,7 +108,7 @@ type Get struct {
 }
 
 // Delivery answers Get for a head or a parcel. It has only the ID if the depot
-// lacks the parcel, or a slip for the member.
+// lacks the parcel, or a slip for a recipient. A member that is no recipient gets a Slip with no Capsule.
 type Delivery struct {
 	ID   ID
 	Data []byte

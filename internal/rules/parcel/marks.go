@@ -24,6 +24,9 @@ type Marks struct {
 
 const markLabel = "lockbox mark 1\x00"
 
+// MaxMark is the size of the longest mark.
+const MaxMark = uint32(len(markLabel) + 1 + len(circle.DeviceID{}))
+
 const (
 	markOwn = 1 + iota
 	markYields

@@ -18,7 +18,8 @@ const (
 	Refused
 	// Stored says that the headers and the content are durable with it.
 	Stored
-	// Discarded drops the parcel for all members. It counts only if the depositor has been removed.
+	// Discarded drops the parcel for all members. It counts if the depositor has been removed,
+	// and from the depositor itself while the parcel yields or has two copies.
 	Discarded
 )
 

@@ -112,13 +112,36 @@ func (p *Packs) pick(choose func(uint64, *pack) bool) map[uint64]bool {
 // Room reports whether the home's disk can spare more, beside some bytes that are spoken for.
 // Bulk stops sooner, so that one large file cannot keep small saves out.
 func (p *Packs) Room(owed int64, bulk bool) bool {
-	free, total, err := p.fsys.Space()
-	reserve := min(total/10, maxReserve)
-	if bulk {
-		reserve += min(reserve/2, maxHeadroom)
-	}
-	return err == nil && free-owed > reserve
+	spare, headroom := p.spare(owed)
+	return spare > 0 || !bulk && spare+headroom > 0
 }
+
+func (p *Packs) spare(owed int64) (bulk, headroom int64) {
+	free, total, err := p.fsys.Space()
+	if err != nil {
+		return 0, 0
+	}
+	reserve := min(total/10, maxReserve)
+	headroom = min(reserve/2, maxHeadroom)
+	return free - owed - reserve - headroom, headroom
+}
+
+// Capacity returns how many bytes could be in use before Room refuses bulk, once sparse packs
+// have been emptied, and how many more before it refuses all.
+func (p *Packs) Capacity(owed int64) (bulk, headroom int64) {
+	bulk, headroom = p.spare(owed)
+	p.pick(func(_ uint64, k *pack) bool {
+		if k.home && k.sparse() {
+			bulk += k.size
+		} else {
+			bulk += k.live
+		}
+		return false
+	})
+	return bulk, headroom
+}
+
+func (k *pack) sparse() bool { return !k.lost && k.live < k.size/2 }
 
 // Use counts a Place of an earlier run, which a book has been found to use.
 func (p *Packs) Use(at depot.Place) {
@@ -250,7 +273,7 @@ func (p *Packs) Sweep(ctx context.Context) (err error) {
 func (p *Packs) Sparse() (sparse map[uint64]bool, waste int64) {
 	free, _, _ := p.fsys.Space() // On an error nothing is worth moving.
 	sparse = p.pick(func(_ uint64, k *pack) bool {
-		if k.file != nil || k.lost || k.live == 0 || k.live >= k.size/2 || 2*k.live > free {
+		if k.file != nil || k.live == 0 || !k.sparse() || 2*k.live > free {
 			return false
 		}
 		waste, free = waste+k.size-k.live, free-2*k.live

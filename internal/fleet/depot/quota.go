@@ -1,0 +1,64 @@
+package depot
+
+// A short disk is a smaller quota, so that devices hear of it before they send.
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+)
+
+// measureEvery is how long the disk's answer stands.
+const measureEvery = time.Second
+
+// A gauge knows how much the books of all circles could use. That changes little as they fill and empty.
+type gauge struct {
+	mu                 sync.Mutex
+	measured           time.Time
+	capacity, headroom int64
+}
+
+func (d *Depot) capacity(now time.Time) (capacity, headroom int64) {
+	g := &d.gauge
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now.Sub(g.measured) >= measureEvery {
+		g.capacity, g.headroom = d.packs.Capacity(d.owed.Load() + d.books.Unfiled())
+		g.measured = now
+	}
+	return g.capacity, g.headroom
+}
+
+// quota returns what the circle may hold now, and how much more for small saves. The caller holds the lock.
+func (a *account) quota(now time.Time) (quota, headroom int64) {
+	d := a.depot
+	allowed := d.hub.Quota()
+	quota = allowed
+	if !d.packs.Drains() {
+		capacity, beyond := d.capacity(now)
+		room := capacity - (d.used.Load() - a.used)
+		quota = min(allowed, max(rounded(room), 1)) // Zero would say that it is off.
+		headroom = max(0, min(allowed, rounded(room+beyond))-quota)
+	}
+	a.pinched.Store(quota < allowed)
+	a.cramped.Store(quota < allowed && a.used > quota/16*13)
+	return quota, headroom
+}
+
+// rounded gives up under 2% of a size, so that members are not sent a listing for each write to the disk.
+func rounded(size int64) int64 {
+	if size <= 0 {
+		return 0
+	}
+	noise := max(0, bits.Len64(uint64(size))-7)
+	return size >> noise << noise
+}
+
+// retell has members hear of any change to a quota that the disk sets.
+func (d *Depot) retell() {
+	for _, a := range d.accounts() {
+		if a.pinched.Load() {
+			a.eachTalk((*talk).wake)
+		}
+	}
+}
