@@ -55,21 +55,28 @@ func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 // Batch gives fill a store that gathers chunks into few writes, and reads only
 // what is on this disk. They can be read once Batch has returned nil.
 func (l *Lease) Batch(fill func(content.Store) error) error {
+	_, err := l.batch(fill)
+	return err
+}
+
+func (l *Lease) batch(fill func(content.Store) error) ([]uplink.Chunk, error) {
 	b := l.writer.Batch()
-	err := fill(writing{local{l}, b.Put})
-	return cmp.Or(b.Finish(), err)
+	err := fill(batch{local{l}, b})
+	written, failure := b.Finish()
+	return written, cmp.Or(failure, err)
 }
 
-// writing is a lease's store with another way to put.
-type writing struct {
+type batch struct {
 	local
-	put func(content.ChunkID, []byte) error
+	chunks *chunks.Batch
 }
 
-func (w writing) Put(id content.ChunkID, sealed []byte) error {
-	w.awaitRoomToWrite()
-	return w.put(id, sealed)
+func (b batch) Put(id content.ChunkID, sealed []byte) error {
+	b.awaitRoomToWrite()
+	return b.chunks.Put(id, sealed)
 }
+
+func (b batch) Batch(fill func(content.Store) error) error { return fill(b) }
 
 // Local returns the lease as a store that never waits for a peer.
 func (l *Lease) Local() content.Store { return local{l} }

@@ -227,7 +227,7 @@ func appendChunks(r *Replica, frame []byte, items []shipped, limit int) []byte {
 			ids = goesAlong(&r.stock, p.content, p.bases).AppendIDs(ids[:0])
 		}
 		end := min(limit, len(frame)+fetch.Small+2*content.MaxChunk) - content.MaxChunk
-		frame, _ = r.stock.Read(frame, ids, end, protocol.AppendChunk)
+		frame = r.stock.Read(frame, ids, end, protocol.AppendChunk)
 	}
 	return frame
 }

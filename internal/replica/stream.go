@@ -4,13 +4,16 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/uplink"
+	"lockbox/internal/storage/chunks"
 )
 
 // A stream sends a file's chunks as they are written, so the network need not wait for the
 // disk. They go through the gate like any others, and nobody can open them until
-// the version follows with the key. The replica's lock guards it.
+// the version follows with the key.
 type stream struct {
-	lease *Lease
+	local
+	written *chunks.Stream
+	// The replica's lock guards these.
 	begun bool
 	job   *uplink.Job // nil if nothing is sent
 }
@@ -18,14 +21,14 @@ type stream struct {
 // Stream gives fill a store for the content of one file that is about to be saved,
 // whose root it returns. A peer is sent the content while fill runs.
 func (l *Lease) Stream(fill func(content.Store) (content.Ref, error)) error {
-	s := &stream{lease: l}
-	written := l.writer.Stream(s.send)
-	ref, err := fill(writing{local{l}, written.Put})
+	s := &stream{local: local{l}}
+	s.written = l.writer.Stream(s.send)
+	ref, err := fill(s)
 	if s.begun && err == nil {
 		l.r.mu.LockFor(l.lane)
 		defer l.r.mu.Unlock()
 		if s.job != nil {
-			l.r.sender.queue.Write(s.job, written.Untold())
+			l.r.sender.queue.Write(s.job, s.written.Untold())
 			l.r.sender.queue.Finish(s.job, ref.ID)
 			l.r.sender.review()
 		}
@@ -33,8 +36,24 @@ func (l *Lease) Stream(fill func(content.Store) (content.Ref, error)) error {
 	return err
 }
 
+func (s *stream) Put(id content.ChunkID, sealed []byte) error {
+	err := s.Lease.Put(id, sealed)
+	if err == nil {
+		s.written.Add([]uplink.Chunk{{ID: id, Size: int32(len(sealed))}})
+	}
+	return err
+}
+
+func (s *stream) Batch(fill func(content.Store) error) error {
+	written, err := s.batch(fill)
+	if err == nil {
+		s.written.Add(written)
+	}
+	return err
+}
+
 func (s *stream) send(on lane.Lane, written []uplink.Chunk) {
-	l, r := s.lease, s.lease.r
+	l, r := s.Lease, s.r
 	r.mu.LockFor(on)
 	defer r.mu.Unlock()
 	if !s.begun && (r.withheld.minder == nil || r.knowsRules()) { // Or else its version will be withheld.

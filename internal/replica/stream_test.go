@@ -26,12 +26,16 @@ func (f interlude) Read([]byte) (int, error) {
 // measuredStore notes the size of each distinct chunk that is put.
 type measuredStore struct {
 	content.Store
-	sizes sync.Map
+	sizes *sync.Map
 }
 
 func (s *measuredStore) Put(id content.ChunkID, sealed []byte) error {
 	s.sizes.Store(id, len(sealed))
 	return s.Store.Put(id, sealed)
+}
+
+func (s *measuredStore) Batch(fill func(content.Store) error) error {
+	return s.Store.(content.Batcher).Batch(func(batch content.Store) error { return fill(&measuredStore{batch, s.sizes}) })
 }
 
 // stream saves data, and calls halfway when half of it has been read. It also returns
@@ -42,7 +46,7 @@ func (n *node) stream(path string, data []byte, halfway func()) (_ *Receipt, sea
 	var w folder.Write
 	err := lease.Stream(func(s content.Store) (_ content.Ref, err error) {
 		body := io.MultiReader(bytes.NewReader(data[:len(data)/2]), interlude(halfway), bytes.NewReader(data[len(data)/2:]))
-		measured := &measuredStore{Store: s}
+		measured := &measuredStore{s, new(sync.Map)}
 		w.Content, w.Key, err = n.w.codec.Write(measured, body)
 		for _, size := range measured.sizes.Range {
 			sealed += size.(int)

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// fewLeaves are not worth a goroutine, or a batch of the store's.
+const fewLeaves = 2
+
 // A batch is the leaves that were cut from one buffer.
 type batch struct {
 	buf    buffer
@@ -29,14 +32,23 @@ type leaf struct {
 
 func (l *leaf) isNew() bool { return l.plain != nil && l.found.tree == nil }
 
+// seal stores the new leaves. Those of a long file share their writes. A short one's go one by one, since a peer is
+// sent each at once.
 func (b *batch) seal(c *Codec, s Store, old *bases) {
 	defer b.buf.free()
+	if b.last || len(b.leaves) <= fewLeaves {
+		b.err = b.putLeaves(c, s, old)
+	} else {
+		b.err = inBatch(s, func(s Store) error { return b.putLeaves(c, s, old) })
+	}
+}
+
+func (b *batch) putLeaves(c *Codec, s Store, old *bases) error {
 	if old == nil {
-		b.err = b.eachNew(func(l *leaf) error {
+		return b.eachNew(func(l *leaf) error {
 			l.ref.Sum = c.dataSum.sum(l.plain)
 			return putLeaf(s, &l.keys, &l.ref, l.plain, nil)
 		})
-		return
 	}
 	_ = b.eachNew(func(l *leaf) error {
 		l.ref.Sum = c.dataSum.sum(l.plain)
@@ -44,7 +56,7 @@ func (b *batch) seal(c *Codec, s Store, old *bases) {
 		return nil
 	})
 	b.planSplices(old)
-	b.err = b.eachNew(func(l *leaf) error { return putLeaf(s, &l.keys, &l.ref, l.plain, l.pieces) })
+	return b.eachNew(func(l *leaf) error { return putLeaf(s, &l.keys, &l.ref, l.plain, l.pieces) })
 }
 
 // eachNew calls do on the new leaves. Nothing runs beside a file's last batch

@@ -46,6 +46,12 @@ type Store interface {
 	Get(id ChunkID, buf []byte) ([]byte, error)
 }
 
+// A Batcher is a Store that can take many chunks in few writes.
+type Batcher interface {
+	// Batch gives fill a Store whose chunks can be read once Batch has returned nil.
+	Batch(fill func(Store) error) error
+}
+
 // A chunkBuffer holds any chunk, with room for a store's own framing.
 type chunkBuffer [128 << 10]byte
 
@@ -96,6 +102,19 @@ func padded(n int) int {
 // Uncompressed is a Store whose new chunks are not compressed, which saves time
 // and costs space.
 type Uncompressed struct{ Store }
+
+// Batch implements Batcher.
+func (u Uncompressed) Batch(fill func(Store) error) error {
+	return inBatch(u.Store, func(s Store) error { return fill(Uncompressed{s}) })
+}
+
+// inBatch calls fill with a batch of s, or with s if it makes none.
+func inBatch(s Store, fill func(Store) error) error {
+	if b, ok := s.(Batcher); ok {
+		return b.Batch(fill)
+	}
+	return fill(s)
+}
 
 // put seals plain under r.Key, stores it and sets r.ID.
 func put(s Store, r *Ref, plain []byte) error {

@@ -66,7 +66,7 @@ func (w *writer) closeHole() leaf {
 
 // submit seals b. A caller with nothing else to do says wait, and saves a goroutine.
 func (w *writer) submit(b *batch, wait bool) error {
-	if wait || len(b.leaves) <= 2 {
+	if wait || len(b.leaves) <= fewLeaves {
 		b.seal(w.codec, w.store, w.bases)
 	} else {
 		b.done = make(chan struct{})

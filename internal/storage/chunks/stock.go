@@ -20,7 +20,7 @@ type Stock struct {
 	Chunks *store.Chunks
 	// Damaged is called, and must not block, when a chunk has failed its check.
 	Damaged func()
-	// Wrote is called after each batch with its error, and with no lock of this package held.
+	// Wrote is called after each batch with its error. It must not write.
 	Wrote func(error)
 
 	// whole remembers lists that have all their chunks here, so that a small edit

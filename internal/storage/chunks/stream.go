@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"lockbox/internal/base/lane"
-	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/uplink"
 )
 
@@ -15,9 +14,9 @@ const (
 	streamStep = 8
 )
 
-// A Stream writes the chunks of one file, and announces them once they can be read. It is safe for concurrent use.
+// A Stream announces the chunks of one file as they are written. It is safe for concurrent use.
 type Stream struct {
-	w        *Writer
+	lane     lane.Lane
 	announce func(lane.Lane, []uplink.Chunk)
 
 	mu     sync.Mutex
@@ -27,18 +26,18 @@ type Stream struct {
 
 // Stream starts a stream. announce is called by one goroutine at a time, and must not keep the slice.
 func (w *Writer) Stream(announce func(lane.Lane, []uplink.Chunk)) *Stream {
-	return &Stream{w: w, announce: announce}
+	return &Stream{lane: w.Lane, announce: announce}
 }
 
-// Put stores one chunk, which can be read at once.
-func (s *Stream) Put(id content.ChunkID, sealed []byte) error {
-	if err := s.w.Put(id, sealed); err != nil {
-		return err
-	}
+// Add takes chunks that a Batch has finished, and so can be read.
+func (s *Stream) Add(written []uplink.Chunk) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.size, s.untold = s.size+int64(len(sealed)), append(s.untold, uplink.Chunk{ID: id, Size: int32(len(sealed))})
-	on := s.w.Lane
+	s.untold = append(s.untold, written...)
+	for _, c := range written {
+		s.size += int64(c.Size)
+	}
+	on := s.lane
 	if s.size > uplink.Small {
 		on = lane.Bulk
 	}
@@ -46,8 +45,7 @@ func (s *Stream) Put(id content.ChunkID, sealed []byte) error {
 		s.announce(on, s.untold)
 		s.untold = s.untold[:0]
 	}
-	return nil
 }
 
-// Untold returns the chunks that have not been announced. Call it after the last Put.
+// Untold returns the chunks that have not been announced. Call it after the last Add.
 func (s *Stream) Untold() []uplink.Chunk { return s.untold }

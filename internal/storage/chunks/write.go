@@ -23,12 +23,10 @@ type Writer struct {
 
 // Put stores one chunk, which can be read at once.
 func (w *Writer) Put(id content.ChunkID, sealed []byte) error {
-	on := w.Lane
-	if w.put.Add(int64(len(sealed))) > uplink.Small {
-		on = lane.Bulk
-	}
-	b := w.Stock.Chunks.Batch(on, &w.hold)
-	return w.Stock.finish(b, b.Add(id, sealed))
+	b := Batch{w: w}
+	_ = b.Put(id, sealed) // Finish returns it.
+	_, err := b.Finish()
+	return err
 }
 
 // Release lets go of all that the writer has put, and reports whether there was any.
@@ -40,28 +38,49 @@ func (w *Writer) Release() (wrote bool) {
 // A Batch gathers a Writer's chunks into few writes. They can be read once Finish has returned nil.
 // It is safe for concurrent use.
 type Batch struct {
-	w      *Writer
+	w *Writer
+
 	mu     sync.Mutex
-	chunks *store.Batch
+	lane   lane.Lane
+	open   *store.Batch // nil until the first chunk
+	chunks []uplink.Chunk
 	err    error
 }
 
 // Batch starts a batch, which the caller ends with Finish.
-func (w *Writer) Batch() *Batch { return &Batch{w: w, chunks: w.Stock.Chunks.Batch(w.Lane, &w.hold)} }
+func (w *Writer) Batch() *Batch { return &Batch{w: w} }
 
 // Put adds a chunk. After an error it adds no more.
 func (b *Batch) Put(id content.ChunkID, sealed []byte) error {
-	b.w.put.Add(int64(len(sealed)))
+	on := b.w.Lane
+	if b.w.put.Add(int64(len(sealed))) > uplink.Small {
+		on = lane.Bulk
+	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.err == nil {
-		b.err = b.chunks.Add(id, sealed)
+	if on != b.lane {
+		b.close()
 	}
+	if b.err != nil {
+		return b.err
+	} else if b.open == nil {
+		b.lane, b.open = on, b.w.Stock.Chunks.Batch(on, &b.w.hold)
+	}
+	b.chunks, b.err = append(b.chunks, uplink.Chunk{ID: id, Size: int32(len(sealed))}), b.open.Add(id, sealed)
 	return b.err
 }
 
-// Finish writes what is left.
-func (b *Batch) Finish() error { return b.w.Stock.finish(b.chunks, b.err) }
+// Finish writes what is left, and returns the chunks that were put.
+func (b *Batch) Finish() ([]uplink.Chunk, error) {
+	b.close()
+	return b.chunks, b.err
+}
+
+func (b *Batch) close() {
+	if b.open != nil {
+		b.open, b.err = nil, b.w.Stock.finish(b.open, b.err)
+	}
+}
 
 // Take stores chunks that have come from elsewhere, each under its hash. Nothing holds them.
 func (s *Stock) Take(l lane.Lane, sealed [][]byte) (stored []uplink.Chunk, err error) {
