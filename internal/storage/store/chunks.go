@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"sync"
@@ -206,7 +207,7 @@ func (c *Chunks) FromMedium() func(content.ChunkID) {
 
 // Append appends a chunk to buf. A chunk that fails its check is dropped from
 // the store, and the error is ErrDamaged. Like Has, it keeps the chunk through a
-// collection that is under way: a writer shares what it could read of its base.
+// collection that is under way: a writer shares what it could read of its base. Nothing else may read buf meanwhile.
 func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 	for {
 		c.mu.Lock()
@@ -218,18 +219,30 @@ func (c *Chunks) Append(buf []byte, id content.ChunkID) ([]byte, error) {
 		if !ok {
 			return buf, ErrAbsent
 		}
-		grown, r, err := c.series.read(loc, buf)
-		if got, sealed, ok := splitChunk(r); ok && keyOf(got) == keyOf(id) {
-			return append(grown[:len(buf)], sealed...), nil
-		}
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return buf, err
+		grown, err := c.read(buf, keyOf(id), loc)
+		if !errors.Is(err, ErrDamaged) {
+			return grown, err
 		}
 		if c.drop(keyOf(id), loc) {
 			return buf, ErrDamaged
 		}
 		// A collection moved it meanwhile.
 	}
+}
+
+// read appends the chunk at loc to buf. The start of its record is read over buf's end, which is then put
+// back, so that the chunk lands in its place and need not be moved.
+func (c *Chunks) read(buf []byte, key chunkKey, loc Loc) ([]byte, error) {
+	var kept [headerSize + len(content.ChunkID{})]byte
+	from := max(0, len(buf)-len(kept))
+	end := kept[:copy(kept[:], buf[from:])]
+	grown, r, err := c.series.read(loc, buf[:from])
+	id, sealed, ok := splitChunk(r)
+	copy(buf[from:], end)
+	if !ok || keyOf(id) != key {
+		return buf, cmp.Or(err, ErrDamaged)
+	}
+	return append(append(grown[:from], end...), sealed...), nil // Bytes that are in their place are not copied.
 }
 
 func splitChunk(r Record) (id content.ChunkID, sealed []byte, ok bool) {

@@ -67,6 +67,22 @@ func packBytes(home string) (n int64) {
 	return n
 }
 
+func TestAChunkThatFailsItsCheckLeavesTheBufferAsItWas(t *testing.T) {
+	for _, size := range []int{0, 10, 45, 100} {
+		home := t.TempDir()
+		s := open(t, home)
+		chunk, head := putChunks(s, 1, nil)[0], bytes.Repeat([]byte{7}, size)
+		name := home + "/store/chunks/00000001.pack"
+		data := must.Get(os.ReadFile(name))
+		data[len(data)-1]++
+		must.Get(0, os.WriteFile(name, data, 0o600))
+		got, err := s.Chunks.Append(append(make([]byte, 0, 1<<20), head...), content.HashChunk(chunk))
+		if !errors.Is(err, ErrDamaged) || !bytes.Equal(got, head) {
+			t.Errorf("%d bytes have become %x: %v", size, got, err)
+		}
+	}
+}
+
 func TestOneBadByteCostsOneChunk(t *testing.T) {
 	for _, listed := range []bool{false, true} {
 		for _, off := range []int{0, 5, 9, 12, 20, 1000} {
