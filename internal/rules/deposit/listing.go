@@ -28,6 +28,9 @@ type Item struct {
 	heard, unconfirmed bool
 	// removed has the devices that have been removed since it was sealed. Their slips are void, though they join again.
 	removed []circle.DeviceID
+	// stored says that it has a row, and recalled is what that has of its head, until it is read.
+	stored   bool
+	recalled *head
 }
 
 // NoteDamage is called whenever the depot has listed the parcel.
@@ -75,7 +78,7 @@ type claimant struct {
 	kept bool
 }
 
-// A Listing is what a depot has last said that it holds. It is only a cache, and lasts for one run.
+// A Listing is what a depot has last said that it holds. It is only a cache.
 // The zero Listing is empty.
 type Listing struct {
 	Cursor      parcel.Cursor
@@ -89,6 +92,9 @@ type Listing struct {
 	byID  map[parcel.ID]*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
+	// unsaved has the items that differ from their rows. It is nil until Restore. marked says that the depot lists marks.
+	unsaved map[parcel.ID]*Item
+	marked  bool
 	// covers is worked out on demand.
 	covers map[claimant]*Cover
 	// judged has the removals since the heads of the last parcel, which most of the next share.
@@ -136,7 +142,7 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 			it.unconfirmed = true
 		}
 	}
-	slices.SortStableFunc(page.Entries, func(a, b parcel.Entry) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortStableFunc(page.Entries, byTime)
 	for _, e := range page.Entries {
 		if it := l.put(e); !e.Gone {
 			changed = append(changed, it)
@@ -145,9 +151,11 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	if page.More {
 		return changed, nil
 	}
+	l.marked = page.Rooms != nil
 	for _, it := range l.items {
 		if it.Gone = it.Gone || it.unconfirmed; it.Gone {
 			delete(l.byID, it.ID)
+			l.noteUnsaved(it)
 			if gone = append(gone, it); !it.Note {
 				l.covers = nil
 			}
@@ -158,6 +166,8 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	}
 	return changed, gone
 }
+
+func byTime(a, b parcel.Entry) int { return cmp.Compare(a.Time, b.Time) }
 
 func (l *Listing) put(e parcel.Entry) *Item {
 	it := l.byID[e.ID]
@@ -174,12 +184,17 @@ func (l *Listing) put(e parcel.Entry) *Item {
 	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) {
 		l.covers = nil
 	}
+	l.noteUnsaved(it)
 	l.count(it)
 	return it
 }
 
 // Read takes a parcel's label, or nil if the parcel has proved to be garbage.
 func (l *Listing) Read(it *Item, label *Label) {
+	if it.recalled == nil || label == nil {
+		l.noteUnsaved(it)
+	}
+	it.recalled = nil
 	if label == nil {
 		it.Garbage, l.covers = true, nil
 		return
