@@ -52,7 +52,11 @@ type account struct {
 	sources  []org.Key    // the keepers that have given all, until it is whole
 	missed   []org.Key    // the keepers that have been silent, and have not given all since
 	setbacks uint64
-	cursors  map[routeKey]parcel.Cursor
+	levels   map[org.Key]*rules.Level // with each other keeper
+
+	offeredTo parcel.Cursor // the other keepers have been offered all up to here
+	fresh     parcel.ID     // a member has deposited it since
+	relaying  bool          // the passer will offer the rest
 
 	// The cache's lock guards these.
 	cached *list.Element
@@ -150,6 +154,9 @@ func (a *account) load() error {
 			d.packs.Use(place)
 		}
 	}
+	if !a.counted { // A hub that starts visits the others for all that it has.
+		a.offeredTo = book.Cursor()
+	}
 	a.book, a.counted, a.stored = book, true, pages.Size()
 	a.empty.Store(a.stored == 0)
 	return nil
@@ -157,7 +164,7 @@ func (a *account) load() error {
 
 // lose has the circle's other keepers asked for all that they hold. The caller holds the lock.
 func (a *account) lose() {
-	a.cursors = nil
+	a.levels = nil
 	a.doubt()
 	a.depot.counts.losses.Add(1)
 	a.depot.passer.refill(a)
@@ -202,7 +209,7 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 	if slices.ContainsFunc(places, func(p rules.Place) bool { return p.Missed }) { // No keeper has taken those.
 		return nil
 	}
-	a.book, a.cursors = nil, nil
+	a.book, a.levels = nil, nil
 	a.doubt()
 	a.refilled.Store(false)
 	a.run(false)

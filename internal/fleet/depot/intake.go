@@ -75,7 +75,12 @@ func (t *talk) take(ctx context.Context, in rules.Input) error {
 	if err := t.flush(); err != nil {
 		return err
 	}
-	ticket, err := t.account.use(origin(!t.withKeeper()), func(b *rules.Book) { t.party.Receive(b, in, t.put) })
+	ticket, err := t.account.use(origin(!t.withKeeper()), func(b *rules.Book) {
+		if f, ok := in.Frame.(*parcel.Deposit); ok && !t.withKeeper() {
+			t.account.fresh = f.ID
+		}
+		t.party.Receive(b, in, t.put)
+	})
 	if t.wake(); err != nil || t.intake.urgent < urgentShare {
 		return err
 	}

@@ -11,7 +11,7 @@ import (
 const complaintPause = 10 * time.Second
 
 type counts struct {
-	deposits, bytesIn, bytesOut, visits, loads, losses, failures atomic.Int64
+	deposits, bytesIn, bytesOut, visits, offers, loads, losses, failures atomic.Int64
 
 	refusals      [1 << 8]atomic.Int64 // by code, with room for any
 	lastComplaint atomic.Int64
@@ -57,6 +57,7 @@ func (d *Depot) Metrics() []Metric {
 		{"depot_received_bytes_total", c.bytesIn.Load(), "Bytes from devices and keepers."},
 		{"depot_sent_bytes_total", c.bytesOut.Load(), "Bytes to devices and keepers."},
 		{"depot_visits_total", c.visits.Load(), "Visits made to other keepers."},
+		{"depot_offers_total", c.offers.Load(), "Changes sent to other keepers without a visit."},
 		{"depot_book_reads_total", c.loads.Load(), "Books read from the disk."},
 		{"depot_losses_total", c.losses.Load(), "Times that part of a circle's parcels was found damaged or missing."},
 		{"depot_failures_total", c.failures.Load(), "Failures of the disk or the bucket."},

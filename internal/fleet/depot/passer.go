@@ -4,20 +4,20 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 )
 
 const (
-	// A visit has a connection to itself, for about four round trips if it is urgent.
+	// A visit has a line to itself, for about four round trips if it is urgent.
 	urgentVisits = 256
 	bulkVisits   = 32
 	idleTime     = time.Minute
-	// relayDelay is how long news from one keeper waits before it is offered to the
-	// rest. They will have it by then, unless the way from the first is cut.
-	relayDelay = 20 * time.Second
 	// A failure is tried again after firstPause, and then after twice as long each time.
 	firstPause  = 250 * time.Millisecond
 	hubPause    = 30 * time.Second
@@ -57,18 +57,24 @@ type errand struct {
 
 // The passer keeps a circle's other keepers up to date.
 type passer struct {
-	depot   *Depot
-	ctx     context.Context
-	cancel  context.CancelFunc
-	workers sync.WaitGroup
+	depot      *Depot
+	ctx        context.Context
+	cancel     context.CancelFunc
+	workers    sync.WaitGroup
+	dials      singleflight.Group
+	offers     atomic.Uint64 // the number of the last
+	relayAdded chan struct{}
 
 	mu     sync.Mutex
+	trunks map[routeKey]*trunk // by hub and lane
+	relays []relay             // the earliest first
 	routes map[routeKey]*route
 	passed map[*account]map[org.Key]uint64 // the seq that each keeper has taken, unless it has failed or restarted since
 }
 
 func (p *passer) prepare(ctx context.Context, d *Depot) {
 	p.depot, p.routes, p.passed = d, map[routeKey]*route{}, map[*account]map[org.Key]uint64{}
+	p.trunks, p.relayAdded = map[routeKey]*trunk{}, make(chan struct{}, 1)
 	if p.ctx, p.cancel = context.WithCancel(ctx); d.options.Off {
 		p.cancel()
 	}
@@ -95,6 +101,7 @@ func (d *Depot) Meet(hub org.Key) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.prepareTrunk(hub)
 	for _, r := range p.routes {
 		if r.hub == hub {
 			pace.Poke(r.met)
@@ -111,14 +118,6 @@ func (d *Depot) Regroup() {
 				t.pipe.Close()
 			}
 		})
-	}
-}
-
-func (p *passer) changed(a *account, from origin) {
-	if from == firstHand {
-		p.orderAll(routeKey{}, a, 0, nil)
-	} else {
-		p.orderAll(routeKey{}, a, relayDelay, nil)
 	}
 }
 
@@ -266,7 +265,7 @@ func (p *passer) wait(d time.Duration, woken <-chan struct{}) bool {
 	return false
 }
 
-// owed counts the visits that are due, under way or to be tried again.
+// owed counts the visits that are due, under way or to be tried again, and the offers that have no answer.
 func (p *passer) owed() (n int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -276,6 +275,9 @@ func (p *passer) owed() (n int64) {
 				n++
 			}
 		}
+	}
+	for _, t := range p.trunks {
+		n += int64(len(t.bytesOf))
 	}
 	return n
 }

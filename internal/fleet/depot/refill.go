@@ -101,9 +101,8 @@ func (s source) awaited() bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	_, urgent := a.cursors[routeKey{hub: s.hub}]
-	_, bulk := a.cursors[routeKey{hub: s.hub, bulk: true}]
-	return !urgent && !bulk
+	_, given := a.levelWith(s.hub).Cursor()
+	return !given
 }
 
 // pullFrom asks all of the circle's keepers, since the source may have gone. It cuts short no pause after a failure.

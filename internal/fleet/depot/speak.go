@@ -50,6 +50,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 type scratch struct {
 	data  []byte
 	batch wire.Batch
+	offer []byte
 }
 
 // A busy hub collects several times a second, and each would empty a pool.Pool.

@@ -7,11 +7,10 @@ import (
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
-	"lockbox/internal/shell/hub/wire"
 )
 
-// Host serves the visits of a hub that has proved its key, while it is listed and neither end hangs up.
-func (d *Depot) Host(ctx context.Context, pipe *wire.Pipe, caller org.Key, listed func() bool) {
+// hostVisits serves one visit after another.
+func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, listed func() bool) {
 	defer pipe.Close()
 	if d.options.Off {
 		d.Refuse(pipe, parcel.Denied)
@@ -58,7 +57,7 @@ func (d *Depot) receive(ctx context.Context, v *parcel.Visit, caller org.Key) pa
 }
 
 // visit is the caller's side of one.
-func (a *account) visit(ctx context.Context, pipe *wire.Pipe, route routeKey) (parcel.Code, error) {
+func (a *account) visit(ctx context.Context, pipe line, route routeKey) (parcel.Code, error) {
 	v := &parcel.Visit{Circle: a.id, Epoch: a.depot.hub.Log(a.id).Epoch(), Bulk: route.bulk, Pull: route.pull}
 	if err := pipe.Send(new(parcel.Codec).Append(nil, v)); err != nil {
 		return 0, err
@@ -69,7 +68,7 @@ func (a *account) visit(ctx context.Context, pipe *wire.Pipe, route routeKey) (p
 }
 
 // show lets another keeper collect.
-func (a *account) show(ctx context.Context, pipe *wire.Pipe, to org.Key) (parcel.Code, error) {
+func (a *account) show(ctx context.Context, pipe line, to org.Key) (parcel.Code, error) {
 	shown, _ := a.shown.Load(to)
 	before, _ := shown.(int64)
 	conversation := rules.ServeKeeper(before)
@@ -82,22 +81,31 @@ func (a *account) show(ctx context.Context, pipe *wire.Pipe, to org.Key) (parcel
 	return code, err
 }
 
+// levelWith is called with the lock.
+func (a *account) levelWith(keeper org.Key) *rules.Level {
+	if a.levels == nil {
+		a.levels = map[org.Key]*rules.Level{}
+	}
+	if a.levels[keeper] == nil {
+		a.levels[keeper] = new(rules.Level)
+	}
+	return a.levels[keeper]
+}
+
 // collect takes what another keeper has and this one lacks.
-func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bulk bool) (parcel.Code, error) {
+func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk bool) (parcel.Code, error) {
 	if bulk { // Two at once would fetch the same chunks.
 		if a.collecting.Swap(true) {
 			return parcel.Missing, pipe.Send(new(parcel.Codec).Append(nil, &parcel.Done{Code: parcel.Missing}))
 		}
 		defer a.collecting.Store(false)
 	}
-	key, number := routeKey{hub: from, bulk: bulk}, a.visits.Add(1)
+	number := a.visits.Add(1)
 	a.mu.Lock()
-	if a.cursors == nil {
-		a.cursors = map[routeKey]parcel.Cursor{}
-	}
-	cursors := a.cursors // A loss meanwhile drops this map, and the visit's result with it.
-	collector := rules.Collect(cursors[key], bulk)
+	level := a.levelWith(from) // A loss meanwhile drops this, and the visit's result with it.
+	since, _ := level.Cursor()
 	a.mu.Unlock()
+	collector := rules.Collect(since, bulk)
 
 	t := &talk{account: a, pipe: pipe, party: collector, bulk: bulk}
 	defer t.enter()()
@@ -119,7 +127,7 @@ func (a *account) collect(ctx context.Context, pipe *wire.Pipe, from org.Key, bu
 	switch code {
 	case 0:
 		a.mu.Lock()
-		cursors[key] = cursor
+		level.Add(parcel.Cursor{}, cursor)
 		a.mu.Unlock()
 		a.exhausted(!collector.Partial, from)
 		a.noteGiven(from, number)

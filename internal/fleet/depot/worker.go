@@ -10,14 +10,13 @@ import (
 	"lockbox/internal/base/pace"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
-	"lockbox/internal/shell/hub/wire"
 )
 
-// A worker makes one visit after another over one connection.
+// A worker makes one visit after another over one line.
 type worker struct {
 	*passer
 	route  *route
-	pipe   *wire.Pipe
+	pipe   line
 	hangUp func()
 }
 
@@ -25,7 +24,7 @@ func (p *passer) work(r *route) {
 	w := &worker{passer: p, route: r, hangUp: func() {}}
 	defer func() { w.hangUp() }()
 	for e := p.next(r); e != nil; e = p.next(r) {
-		reused := w.pipe != nil
+		reused := w.pipe != nil || p.trunkFor(r.routeKey) != nil
 		code, err := w.visit(e.account)
 		if err != nil && reused { // The connection may have died while it was idle.
 			code, err = w.visit(e.account)
@@ -68,7 +67,7 @@ func (w *worker) visit(a *account) (code parcel.Code, err error) {
 		return 0, nil
 	}
 	if w.pipe == nil {
-		pipe, err := d.hub.Dial(w.ctx, w.route.hub)
+		pipe, err := w.connect(w.route.routeKey)
 		if err != nil {
 			return 0, err
 		}
@@ -88,6 +87,8 @@ func (w *worker) visit(a *account) (code parcel.Code, err error) {
 	if err != nil && d.hub.Log(a.id).Epoch() != log.Epoch() { // The change has cut the connection.
 		return parcel.Stale, nil
 	} else if err == nil && code == 0 && !w.route.pull {
+		w.mu.Lock()
+		defer w.mu.Unlock()
 		w.notePassed(a, w.route.hub, seq)
 	}
 	return code, err

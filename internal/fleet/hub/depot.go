@@ -66,10 +66,15 @@ func (h depotHost) Quota() int64 {
 	return size
 }
 
+func (h depotHost) Reaches(key org.Key) bool {
+	l := h.peers.roster.Load().link(key)
+	return l != nil && l.answers() && !l.overdue()
+}
+
 func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
 	l := h.peers.roster.Load().link(key)
-	if l == nil || !l.answers() || l.overdue() {
-		return nil, errors.New("that hub is out of reach")
+	if l == nil {
+		return nil, errors.New("that hub is not listed")
 	}
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()

@@ -63,6 +63,15 @@ func (b *Books) Flush(ctx context.Context) error {
 	return b.Wait(ctx, t)
 }
 
+// Start has a commit begin, and does not wait for it.
+func (b *Books) Start(t Ticket) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if t == b.next {
+		pace.Poke(b.journal.due)
+	}
+}
+
 // Wait returns once a commit is durable. It fails at once while the journal cannot be written.
 func (b *Books) Wait(ctx context.Context, t Ticket) error {
 	for {

@@ -33,7 +33,7 @@ type Depot struct {
 	Circle circle.ID
 }
 
-// Visits is Depot for another hub, which then makes one visit after another.
+// Visits is Depot for another hub, whose Pipe is then a Trunk. Before protocol 5 it carries one visit after another.
 type Visits struct {
 	_ struct{} `cbor:",toarray"`
 }

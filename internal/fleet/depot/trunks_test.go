@@ -1,0 +1,134 @@
+package depot_test
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/depot"
+	"lockbox/internal/fleet/depot/blob"
+	"lockbox/test/hubtest"
+	"lockbox/test/parceltest"
+)
+
+// metric adds one up over some hubs.
+func (w *world) metric(name string, hubs ...*hubtest.Hub) (sum int) {
+	for _, h := range hubs {
+		conn := must.Get(w.Host("monitor").Dial(w.t.Context(), h.Host+":9400"))
+		must.Get(io.WriteString(conn, "GET /metrics HTTP/1.0\r\n\r\n"))
+		sum += must.Get(strconv.Atoi(string(regexp.MustCompile(`(?m)^lockbox_hub_` + name + ` (\d+)`).FindSubmatch(must.Get(io.ReadAll(conn)))[1])))
+		w.Check(conn.Close())
+	}
+	return sum
+}
+
+func (w *world) spreadHubs(trip time.Duration) {
+	for i, h := range w.Hubs {
+		for _, other := range w.Hubs[:i] {
+			w.Distance(h.Host, other.Host, trip)
+		}
+	}
+}
+
+func TestASmallSaveIsAtTheOtherKeepersInHalfARoundTrip(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		const trip = 200 * time.Millisecond
+		w.spreadHubs(trip)
+		watcher := w.call(w.Hubs[1], w.b)
+		w.holds(w.Hubs[0])
+		w.holds(w.Hubs[2])
+		w.Pass(time.Minute)
+		visits := w.metric("depot_visits_total", w.Hubs...)
+		var saves []parceltest.Save
+		for i := range 5 {
+			saves = append(saves, w.save(w.Hubs[0], 1))
+			w.Pass(trip / 2)
+			if listed, err := watcher.Listed(); len(listed) != i+1 {
+				t.Fatalf("another keeper lists %d of %d saves: %v", len(listed), i+1, err)
+			}
+		}
+		w.release(w.Hubs[2], saves[0])
+		w.Pass(time.Minute)
+		if more, owed := w.metric("depot_visits_total", w.Hubs...)-visits, w.metric("depot_owed_visits", w.Hubs...); more+owed > 0 {
+			t.Errorf("small saves have cost %d visits, and %d are owed", more, owed)
+		}
+		for _, h := range w.Hubs {
+			w.holds(h, saves[1:]...)
+		}
+	})
+}
+
+func TestTwoKeepersNeedFourConnections(t *testing.T) {
+	run(t, 2, func(t *testing.T, first *world) {
+		worlds, saves := []*world{first}, [][]parceltest.Save{}
+		for i := range 8 {
+			worlds = append(worlds, newWorld(t, first.Org, fmt.Sprint("user", i)))
+		}
+		first.spreadHubs(time.Second)
+		before := first.metric("handshakes_total", first.Hubs...)
+		for _, w := range worlds {
+			saves = append(saves, []parceltest.Save{w.save(w.Hubs[0], large), w.save(w.Hubs[1], large)})
+		}
+		first.Pass(5 * time.Minute)
+		// The two for urgent work were there before.
+		if n := first.metric("handshakes_total", first.Hubs...) - before - 2*len(worlds); n > 2 {
+			t.Errorf("the keepers have made %d more connections", n)
+		}
+		for i, w := range worlds {
+			w.holds(w.Hubs[0], saves[i]...)
+			w.holds(w.Hubs[1], saves[i]...)
+		}
+	})
+}
+
+func TestACircleThatWaitsForTheStoreHoldsUpNoOther(t *testing.T) {
+	run(t, 2, func(t *testing.T, slow *world) {
+		from, to, dir := slow.Hubs[0], slow.Hubs[1], t.TempDir()
+		store := &flakyStore{Store: blob.Dir(disk.Dir(dir), "hub")}
+		slow.restart(from, func() { from.Depot = depot.Options{Store: store, Name: dir} })
+		old := []parceltest.Save{slow.save(from, 1), slow.save(from, large)}
+		slow.Pass(12 * time.Minute)
+		store.fault.Store("silent")
+		slow.restart(to, to.Empty)
+
+		w := newWorld(t, slow.Org, "bob")
+		for range 8 {
+			small, big := w.save(from, 1), w.save(from, large)
+			w.Pass(0)
+			w.holds(to, small, big)
+			w.release(from, small, big)
+			w.Pass(time.Second)
+		}
+		store.fault.Store("")
+		w.Pass(3 * time.Minute)
+		slow.holds(to, old...)
+	})
+}
+
+func TestAnOfferThatIsLostIsMadeGood(t *testing.T) {
+	for name, lose := range map[string]func(*world){
+		"the keeper has stopped":       func(w *world) { w.Hubs[1].Stop(); w.Hubs[1].Start() },
+		"the connection is forgotten":  func(w *world) { w.Forget(time.Time{}) },
+		"the keeper has lost its disk": func(w *world) { w.Hubs[1].Stop(); w.Hubs[1].Empty(); w.Hubs[1].Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(_ *testing.T, w *world) {
+				w.spreadHubs(time.Second)
+				first := w.save(w.Hubs[0], 1)
+				w.Pass(time.Minute)
+				lost := w.save(w.Hubs[0], 1)
+				w.Pass(time.Millisecond)
+				lose(w)
+				last := w.save(w.Hubs[0], 1)
+				w.Pass(time.Minute)
+				w.Hubs[0].Stop() // So that the other cannot ask it.
+				w.holds(w.Hubs[1], first, lost, last)
+			})
+		})
+	}
+}
