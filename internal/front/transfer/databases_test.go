@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 // Each commit leaves one value in all rows.
@@ -39,5 +40,22 @@ func TestDatabaseThatIsBeingWrittenIsReadWholeOrNotAtAll(t *testing.T) {
 			}
 		}
 		must(t, <-done)
+	}
+}
+
+func TestDatabaseGetsItsLogByAnyLink(t *testing.T) {
+	if _, err := exec.LookPath("sqlite3"); err != nil {
+		t.Skip("sqlite3 is not installed")
+	}
+	dir, links := t.TempDir(), t.TempDir()
+	must(t, exec.Command("sqlite3", dir+"/db", ".dbconfig no_ckpt_on_close on", "pragma journal_mode=wal; create table t as select 'logged' v").Run())
+	must(t, errors.Join(os.Symlink(dir, links+"/dir"), os.Symlink(dir+"/db", links+"/file"), os.Chtimes(dir+"/db", time.Time{}, time.Unix(1e9, 0))))
+	if bare, err := os.ReadFile(dir + "/db"); err != nil || bytes.Contains(bare, []byte("logged")) {
+		t.Fatalf("the commit is not only in the log: %v", err)
+	}
+	for _, local := range []string{dir + "/db", links + "/dir/db", links + "/file"} {
+		if it := scanLeaf(local, "db", 0); it.Err != nil || !bytes.Contains(it.Data, []byte("logged")) {
+			t.Errorf("%s lacks its commit: %v", local, it.Err)
+		}
 	}
 }
