@@ -73,6 +73,7 @@ func (r *Replica) noteMembers() {
 }
 
 func (r *Replica) saveMembers() {
+	r.saveDepotMemory()
 	for _, p := range r.book.Peers {
 		if m := r.depot.members[p.ID]; m != nil {
 			r.archive.rows.Put(memberRow(p.ID), m.Append(nil))
@@ -81,6 +82,7 @@ func (r *Replica) saveMembers() {
 }
 
 func (r *Replica) loadMembers() {
+	r.loadDepotMemory()
 	r.depot.members = map[circle.DeviceID]*deposit.Member{}
 	for _, p := range r.book.Peers {
 		if row := r.archive.rows.Get(memberRow(p.ID)); len(row) > 0 {
@@ -240,7 +242,7 @@ func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {
 	a.hearFirm(MembersWord, marks)
 	a.releaseMarks(marks)
 	r.index.soon()
-	r.depot.stir()
+	r.depot.reconsider()
 	r.clock.Signal(Progress)
 }
 
@@ -284,7 +286,7 @@ func (f *flow) endGreeting() {
 		m.Checkpoints, m.Limited, m.Filling = f.pulling.Checkpoints, h.Caches || h.Full || h.Metered, false
 		r.index.soon()
 	}
-	r.depot.stir()
+	r.depot.reconsider()
 }
 
 func (p *peers) wakeFlows() {

@@ -6,7 +6,7 @@ import "lockbox/internal/rules/causal"
 
 // beginPart begins a load with the next part of some content that is due, and reports whether there was one
 // that fits. It is for the bulk lane, and may let go of the lock.
-func (s *DepotSession) beginPart(pick) bool { return false } //nolint:unused // Nothing goes in parts yet.
+func (s *DepotSession) beginPart(pick) bool { return false }
 
 // inParts returns the versions that have begun to cross in parts, and so must end so.
-func (r *Replica) inParts() causal.Set { return nil } //nolint:unused // Nothing goes in parts yet.
+func (r *Replica) inParts() causal.Set { return nil }

@@ -20,6 +20,7 @@ type line struct {
 	woken    [lane.Count]atomic.Bool
 	reset    atomic.Bool
 	frozen   [lane.Count]bool
+	oldHub   bool
 	up, down int
 	// ahead is how many more frames it reads before it hands any over.
 	ahead int
@@ -55,9 +56,20 @@ func (l *line) pull(conn *hub.Conn) (frames [][]byte) {
 		if frame == nil {
 			break
 		}
+		if l.oldHub {
+			frame = withoutRooms(frame)
+		}
 		frames, l.down = append(frames, frame), l.down+len(frame)
 	}
 	return frames
+}
+
+func withoutRooms(frame []byte) []byte {
+	f, _ := new(parcel.Codec).Parse(frame)
+	if page, ok := f.(*parcel.Listing); ok {
+		return (&parcel.Codec{Before5: true}).Append(nil, page)
+	}
+	return frame
 }
 
 func (l *line) send(on lane.Lane) bool {
@@ -77,6 +89,8 @@ func (l *line) hangUp() {
 type town struct {
 	*world
 	depot *hub.Memory
+	// oldHub has it list no rooms, as a hub of 0.3.1 does.
+	oldHub bool
 }
 
 // newTown returns a circle whose devices have met, and are now all asleep.
@@ -92,11 +106,11 @@ func newTown(t *testing.T, names ...string) (*town, []*node) {
 	for _, n := range nodes {
 		w.isolate(n)
 	}
-	return &town{w, hub.NewMemory(1, nodes[0].Log(), func() time.Time { return w.now })}, nodes
+	return &town{world: w, depot: hub.NewMemory(1, nodes[0].Log(), func() time.Time { return w.now })}, nodes
 }
 
 func (w *town) dial(n *node) *line {
-	l := &line{conns: [lane.Count]*hub.Conn{w.depot.Connect(n.self), w.depot.Connect(n.self)}}
+	l := &line{conns: [lane.Count]*hub.Conn{w.depot.Connect(n.self), w.depot.Connect(n.self)}, oldHub: w.oldHub}
 	l.session = n.ConnectDepot("hub", l)
 	w.others = append(w.others, l.step)
 	return l

@@ -88,7 +88,7 @@ func enterEpoch(r *Replica, log *circle.Log) {
 	}
 	r.depot.end()
 	r.book.SetMembers(log.Members())
-	r.depot.listing.Begin(log)
+	r.depot.listing.Begin(r.self, log)
 	r.noteMembers()
 	r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), nil) | r.catchUp.MembersChanged(r.holdings(), r.peers.admitting > 0))
 	for _, s := range r.peers.sessions {

@@ -51,14 +51,6 @@ func (e *TooLarge) Error() string {
 // Is lets it be retried and waited for like any want of room.
 func (e *TooLarge) Is(target error) bool { return target == ErrDepotFull }
 
-// explain tells a depot that is full from a load that is too large for it. A depot keeps a sixteenth for small saves.
-func (s *DepotSession) explain(x *load, why error) error {
-	if quota := s.r.depot.listing.Quota; errors.Is(why, ErrDepotFull) && x.large && len(x.Whole) > 0 && x.size > quota-quota/16 {
-		return &TooLarge{x.Whole.Take(1)[0], quota}
-	}
-	return why
-}
-
 // tooLarge names the file that the depot has refused for its size, if it is among some versions.
 func (r *Replica) tooLarge(among causal.Set) []string {
 	if e, ok := errors.AsType[*TooLarge](r.depot.refusal); ok {

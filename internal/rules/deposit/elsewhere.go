@@ -22,7 +22,7 @@ func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set) (all Goods
 		return all
 	}
 	differences := slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool {
-		return !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, true}, it) })
+		return !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, kept}, it) })
 	})
 	for before := 0; before != len(differences); {
 		before = len(differences)

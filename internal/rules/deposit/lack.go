@@ -51,8 +51,12 @@ type Stock struct {
 	Bodies, Thin, Lone causal.Set
 	// Unshared has the headers and checkpoints that no member has reported.
 	Unshared Goods
-	// OnlyHere has the contents that are not Elsewhere.
-	OnlyHere causal.Set
+	// OnlyHere has the headers and contents that are not Elsewhere.
+	OnlyHere Goods
+	// Scarce has the contents that no other member has reported, and Held all that are here, replaced or not.
+	Scarce, Held causal.Set
+	// Spent has the contents that have been seen in the depot, and are no longer there.
+	Spent causal.Set
 }
 
 // Lacks returns the part of a stock that is to be deposited for the member, beside what waits for it.
@@ -72,10 +76,10 @@ func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	if m.forgotten && !m.Filling { // The whole folder looks thin, and is not called safe meanwhile.
 		g.Content = g.Content.Minus(m.Before.Minus(s.Lone))
 	} else if !m.CutShort {
-		g.Content = g.Content.Minus(m.Before.Minus(s.Thin).Minus(m.Content))
+		g.Content = g.Content.Minus(m.Before.Minus(s.Thin).Minus(m.Content).Minus(has.Headers))
 	}
-	enough := waiting.Goods
-	enough.Content = enough.Content.Minus(m.Content.Minus(waiting.Complete)).Minus(s.OnlyHere)
+	enough := waiting.Minus(s.OnlyHere)
+	enough.Content = enough.Content.Minus(m.Content.Minus(waiting.Complete))
 	return g.Minus(enough)
 }
 

@@ -26,6 +26,8 @@ type Item struct {
 	voucher circle.DeviceID
 	// heard says that its depositor's report has taken what it can from the label.
 	heard, unconfirmed bool
+	// unlisted says that the depot has taken it from this device, and has yet to count it in its rooms.
+	unlisted bool
 	// removed has the devices that have been removed since it was sealed. Their slips are void, though they join again.
 	removed []circle.DeviceID
 	// stored says that it has a row, and recalled is what that has of its head, until it is read.
@@ -72,20 +74,31 @@ type Cover struct {
 	bases, unnamed causal.Set
 }
 
-// A claimant is the member of a Cover. kept leaves out what the depot does not keep for it.
+// A claimant is the member of a Cover, and says which parcels count.
 type claimant struct {
-	id   circle.DeviceID
-	kept bool
+	id circle.DeviceID
+	claim
 }
+
+type claim int
+
+// These are for For, ComingTo and KeptFor.
+const (
+	collectable claim = iota
+	coming
+	kept
+)
 
 // A Listing is what a depot has last said that it holds. It is only a cache.
 // The zero Listing is empty.
 type Listing struct {
 	Cursor      parcel.Cursor
 	Quota, Used int64
+	Rooms       *parcel.Rooms
 	Partial     bool
 	Short       bool
 
+	self  circle.DeviceID
 	log   *circle.Log
 	items []*Item // the oldest first
 	parts []*Item // likewise, with some that have gone
@@ -95,8 +108,13 @@ type Listing struct {
 	// unsaved has the items that differ from their rows. It is nil until Restore. marked says that the depot lists marks.
 	unsaved map[parcel.ID]*Item
 	marked  bool
+	// unlisted has the items that are so.
+	unlisted []*Item
 	// covers is worked out on demand.
 	covers map[claimant]*Cover
+	// contents has what the labels name, and stale says that this may be too much.
+	contents causal.Set
+	stale    bool
 	// judged has the removals since the heads of the last parcel, which most of the next share.
 	judged struct {
 		log   *circle.Log
@@ -106,11 +124,11 @@ type Listing struct {
 }
 
 // Begin is called as a conversation starts, and whenever the log has changed.
-func (l *Listing) Begin(log *circle.Log) {
+func (l *Listing) Begin(self circle.DeviceID, log *circle.Log) {
 	if l.byID == nil {
 		l.byID = map[parcel.ID]*Item{}
 	}
-	l.log, l.sent, l.covers = log, map[parcel.ID]*Item{}, nil
+	l.self, l.log, l.sent, l.unlisted, l.covers = self, log, map[parcel.ID]*Item{}, nil, nil
 	for _, it := range l.items {
 		l.judge(it)
 	}
@@ -157,10 +175,11 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 			delete(l.byID, it.ID)
 			l.noteUnsaved(it)
 			if gone = append(gone, it); !it.Note {
-				l.covers = nil
+				l.covers, l.stale = nil, true
 			}
 		}
 	}
+	l.Rooms, l.unlisted = page.Rooms, slices.DeleteFunc(l.unlisted, func(it *Item) bool { return !it.unlisted || it.Gone })
 	if l.Cursor = page.Cursor; gone != nil {
 		l.items = slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool { return it.Gone })
 	}
@@ -178,10 +197,11 @@ func (l *Listing) put(e parcel.Entry) *Item {
 		l.notePart(it)
 	}
 	was := *it
-	if it.Entry, it.unconfirmed = e, false; it.Label != nil {
+	it.Entry, it.unconfirmed, it.unlisted = e, false, false
+	if it.Label != nil {
 		it.Depositor, it.Note = was.Depositor, it.Label.Report != nil // Its signature has said so.
 	}
-	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) {
+	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) || l.reliable(&was) && !l.reliable(it) {
 		l.covers = nil
 	}
 	l.noteUnsaved(it)
@@ -206,8 +226,8 @@ func (l *Listing) Read(it *Item, label *Label) {
 }
 
 // Sent is called with a parcel that this device is about to deposit.
-func (l *Listing) Sent(self circle.DeviceID, sealed *parcel.Sealed, label *Label) {
-	it := &Item{Entry: parcel.Entry{ID: sealed.ID, Depositor: self, Time: label.Time}, Label: label, Heads: l.log.Heads(), Taken: true}
+func (l *Listing) Sent(sealed *parcel.Sealed, label *Label, marks parcel.Marks) {
+	it := &Item{Entry: parcel.Entry{ID: sealed.ID, Depositor: l.self, Time: label.Time, Marks: marks}, Label: label, Heads: l.log.Heads(), Taken: true}
 	for _, slip := range sealed.Slips {
 		it.Slips = append(it.Slips, slip.To)
 	}
@@ -219,8 +239,29 @@ func (l *Listing) Answered(id parcel.ID, size int64, held bool) {
 	if it := l.sent[id]; it != nil && held {
 		it.Size, l.Used = size, l.Used+size
 		l.put(it.Entry)
+		it.unlisted, l.unlisted = true, append(l.unlisted, it)
 	}
 	delete(l.sent, id)
+}
+
+// Has reports whether the depot has listed a parcel, or has answered that it holds it.
+func (l *Listing) Has(id parcel.ID) bool { return l.byID[id] != nil }
+
+// Contents returns the versions of which some parcel has content, whoever can collect it. The caller must not change it.
+func (l *Listing) Contents() causal.Set {
+	if l.stale {
+		l.contents, l.stale = nil, false
+		for _, it := range l.items {
+			l.noteContents(it)
+		}
+	}
+	return l.contents
+}
+
+func (l *Listing) noteContents(it *Item) {
+	if it.Label != nil && !it.Gone {
+		l.contents.AddAll(it.Label.Whole)
+	}
 }
 
 // Vouch takes one of the results of Vouchers.
@@ -234,10 +275,12 @@ func (l *Listing) Vouch(id parcel.ID, voucher circle.DeviceID) {
 // Heard is called once a parcel's label has no more to add to its depositor's report.
 func (l *Listing) Heard(it *Item) {
 	it.heard = true
-	delete(l.covers, claimant{it.Depositor, true})
+	delete(l.covers, claimant{it.Depositor, coming})
+	delete(l.covers, claimant{it.Depositor, kept})
 }
 
 func (l *Listing) count(it *Item) {
+	l.noteContents(it)
 	for who, c := range l.covers {
 		l.add(c, who, it)
 	}
@@ -262,16 +305,25 @@ func (l *Listing) brings(who claimant, it *Item) bool {
 	if it.Label == nil || it.Gone || !it.waitsFor(who.id) || !l.ByMember(it) {
 		return false
 	}
-	return !who.kept || who.id != it.Depositor || !it.heard && it.Vouched()
+	return who.claim == collectable || (who.id != it.Depositor || !it.heard && it.Vouched()) && (who.claim == coming || l.reliable(it))
+}
+
+// reliable reports whether the depot keeps a parcel until two members have it. It does not keep one that
+// yields. Nor does this device rely on a copy of its own making: that is as good as the report which it went by.
+func (l *Listing) reliable(it *Item) bool {
+	return !it.Marks.Yields && (it.Depositor != l.self || len(it.Marks.Has) == 0)
 }
 
 // For returns what a member can collect now: what it has a slip for, from a depositor that is still a
 // member. The caller must not change it.
 func (l *Listing) For(id circle.DeviceID) *Cover { return l.cover(claimant{id: id}) }
 
-// KeptFor returns the part of that which another member may rely on. A depot keeps no parcel for its
+// ComingTo returns the part of that which need not be deposited for it again. A depot keeps no parcel for its
 // depositor. So that one counts only as its word that it has the goods, until its report can say.
-func (l *Listing) KeptFor(id circle.DeviceID) *Cover { return l.cover(claimant{id, true}) }
+func (l *Listing) ComingTo(id circle.DeviceID) *Cover { return l.cover(claimant{id, coming}) }
+
+// KeptFor returns the part of that on which a deposit may rest.
+func (l *Listing) KeptFor(id circle.DeviceID) *Cover { return l.cover(claimant{id, kept}) }
 
 func (l *Listing) cover(who claimant) *Cover {
 	if l.covers == nil {
@@ -294,29 +346,6 @@ func (l *Listing) Newest(test func(*Item) bool) *Item {
 		}
 	}
 	return nil
-}
-
-// Room returns how many more bytes the depot would take. It may drop what two members have stored.
-func (l *Listing) Room() int64 {
-	room := l.Quota - l.Used
-	for _, it := range l.items {
-		if it.Collected() {
-			room += it.Size
-		}
-	}
-	return min(room, l.Quota)
-}
-
-// SpareRoom is Room for content that two members have, which gets half the quota. A parcel that has been
-// collected takes none of that, unless it brings some of the contents that a member lacks.
-func (l *Listing) SpareRoom(lacked causal.Set) int64 {
-	room := l.Quota/2 - l.Used
-	for _, it := range l.items {
-		if it.Label != nil && it.Collected() && len(it.Label.Whole.Intersect(lacked)) == 0 {
-			room += it.Size
-		}
-	}
-	return min(room, l.Quota/2)
 }
 
 // Collected reports whether a member other than its depositor has stored the parcel.

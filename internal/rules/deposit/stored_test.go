@@ -30,7 +30,7 @@ func (r rows) Scan(_, from string) iter.Seq2[string, []byte] {
 
 func restart(stored rows) (_ *Listing, sound bool) {
 	l := Resume(stored)
-	l.Begin(nil)
+	l.Begin(reader, nil)
 	return &l, l.Restore(stored)
 }
 
