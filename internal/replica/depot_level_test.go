@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/storage/root"
 )
 
@@ -129,4 +130,22 @@ func TestACopyThatCannotShowDoesNotSpareAWarning(t *testing.T) {
 			t.Errorf("%s says that %v would go with the laptop", n.name, paths)
 		}
 	}
+}
+
+// A report comes by groups of chains, and a link can end between two of them.
+func TestAPartOfAReportVouchesForNoPast(t *testing.T) {
+	_, n := newTown(t, "laptop", "desktop")
+	laptop := n[0]
+	laptop.inOrder = true
+	laptop.put("earlier", random(5000))
+	laptop.put("f", random(5000))
+	laptop.inOrder = false
+	laptop.reboot()
+	save := laptop.put("f", random(5000))
+	laptop.w.settle()
+	laptop.mu.Do(func() {
+		p, only := laptop.book.Peer(n[1].self), causal.SetOf(save.last)
+		p.Headers, p.Content, p.Blocked = p.Headers.Union(only), p.Content.Union(only), only
+	})
+	laptop.wantLevel(save, Deposited, false)
 }
