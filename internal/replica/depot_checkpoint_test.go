@@ -77,3 +77,30 @@ func TestNothingWaitsForADisputedVersionOnceItsSuccessorHasCome(t *testing.T) {
 	w.shift(newcomer)
 	newcomer.wantInEffect(report)
 }
+
+// The desktop disputes a checkpoint that only the laptop has signed. The successor's header comes before its content.
+func TestADisputedVersionIsNotRescuedWhileItsSuccessorIsFetched(t *testing.T) {
+	w, n := newWorld(t, "laptop", "desktop", "third")
+	laptop, desktop, data := n[0], n[1], random(3<<20)
+	laptop.put("report", random(5000))
+	w.run(time.Second)
+	w.isolate(desktop)
+	save := laptop.put("report", data)
+	w.run(time.Minute)
+	var k *causal.Checkpoint
+	laptop.mu.Do(func() { k = laptop.checkpoints.compute() })
+	k.Sign(laptop.cfg.Sign)
+	desktop.checkpoints.keep(k, func() bool { return true })
+	if len(desktop.checkpoints.Disputed) == 0 {
+		t.Fatal("the checkpoint is believed")
+	}
+	p := w.connect(laptop, desktop)
+	w.stepUntil(func() bool { return desktop.archive.tree.Shown.Has(save.last) })
+	p.urgentOnly = true
+	w.run(2 * time.Second)
+	p.urgentOnly = false
+	w.run(time.Minute)
+	desktop.wantFile("report", data)
+	desktop.wantNames(1)
+	desktop.wantUnsynced(0)
+}
