@@ -25,6 +25,7 @@ func (c *committer) begin() {
 		}
 	}
 	a.advanceAll()
+	r.snapshots.tweaks = a.showOwnTweaks(r.snapshots.tweaks) // That content may have listed their files.
 	r.book.Blocked = r.book.Content.Intersect(a.firm.Unsteady(r.book.Content))
 	for v := range a.tree.Each(a.tree.Waiting.Minus(r.book.Content)) {
 		if mayBeTweak(v) {

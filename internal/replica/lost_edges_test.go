@@ -260,6 +260,30 @@ func TestSavedRenameOfAPlaceholderThatWasListedLateShowsAfterAKill(t *testing.T)
 	b.wantFile("h", data)
 }
 
+// The content that lists the placeholder has come since the index was saved, so a start finds it only after the replay.
+func TestRenameOfAPlaceholderThatFollowsLateContentShowsAfterAKill(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	w.isolate(author)
+	author.inOrder = true
+	author.put("earlier", random(3<<20))
+	author.put("f", random(12<<20))
+	w.connect(author, b).urgentOnly = true
+	w.run(time.Second)
+	w.isolate(author)
+	b.restart(func() {})
+	w.connect(author, b)
+	b.stalled = true
+	w.stepUntil(func() bool { _, err := b.archive.tree.Lookup("f"); return err == nil })
+	w.isolate(author)
+	b.move("f", "g")
+	b.kill()
+	b.open()
+	if _, err := b.archive.tree.Lookup("g"); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestSavedRenameOfAPlaceholderThatFollowsAGroupShowsAfterAKill(t *testing.T) {
 	w, n := newWorld(t, "author", "b", "holder")
 	author, b, holder := n[0], n[1], n[2]

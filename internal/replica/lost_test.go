@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -182,6 +183,42 @@ func TestTornWriteStaysIgnored(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The power cut keeps the later of two envelopes. Both come again, and that copy gets a mark.
+func TestATornEnvelopeStaysIgnoredOnceItHasComeAgain(t *testing.T) {
+	w, n := newWorld(t, "author", "b")
+	author, b := n[0], n[1]
+	author.write("f0")
+	w.run(time.Minute)
+	b.stalled, author.inOrder = true, true
+	segment := slices.Max(b.storeFiles("index*/*.seg"))
+	start := must.Get(os.Stat(segment)).Size()
+	w.between(author, b).urgentOnly = true
+	author.put("f", random(3<<20))
+	w.run(time.Second)
+	end := must.Get(os.Stat(segment)).Size()
+	later := author.write("g0")
+	w.run(time.Second)
+	w.isolate(b)
+	b.kill()
+	data := must.Get(os.ReadFile(segment))
+	clear(data[start:end])
+	must.Get(0, os.WriteFile(segment, data, 0o600))
+	b.open()
+	w.connect(author, b).urgentOnly = true
+	w.stepUntil(func() bool { return b.committer.has(later.last) })
+	b.Do(CommitUrgent) // and no other job, since one would write the segment anew
+	b.Do(CommitBulk)
+	w.isolate(b)
+	b.kill()
+	for _, name := range b.storeFiles("index*/table*") { // so that the first segment is replayed once more
+		must.Get(0, os.Remove(name))
+	}
+	b.open()
+	if _, err := b.archive.tree.Lookup("g"); err == nil {
+		t.Error("a save shows ahead of the one that it follows")
 	}
 }
 

@@ -17,3 +17,6 @@ waited for another change only at the end of the segment.
 
 **After a group.** Seed 7310036784 on 959ed9aa showed the same where the placeholder followed two saves of one file that could only pass together. A replay left such groups to its very end.
 It now passes them before it asks, if such a move waits: `TestSavedRenameOfAPlaceholderThatFollowsAGroupShowsAfterAKill`.
+
+**After late content.** Seed 8200097903 showed it with a `chmod`. The placeholder followed a file whose content had come since the index was saved, which a start finds only after the replay.
+It now asks once more then: `TestRenameOfAPlaceholderThatFollowsLateContentShowsAfterAKill`.
