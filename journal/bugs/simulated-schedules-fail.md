@@ -8,21 +8,22 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 ## Open
 
 A sweep of 100,000 seeds from 8200000000, with 10,000 of each of the three scenes, had 18 failures. It ran in batches on the builds from fc026256 to 51777c59.
-Replay the first five at d1beeee8, and those from 8200068583 on at 51777c59. None has had a fix with a test.
+The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on were also tried there.
 
-| Seed | Fails with | Cause | Proposed fix |
-|---|---|---|---|
-| 8200001346 | **A deposited save is gone** | The product. d0 deposits an edit as a difference from a version that d1 has, and loses its disk. d1, with a full disk, deletes the file. It wakes 31 days later, and seems to free the base before it has read the depot's listing. | Deposit a save with one copy whole. Or free no history until every listed label is read, and pin their bases. Neither was tried. |
-| 8200001479 | **A false mark of synced** | The product. A version loses its bytes in a power cut, and settles under another's deletion. `noteHeaders` records it as firm, without that deletion, which was never reported. After a restart `heedRecord` finds no successor. | Record only what is in `Copies.Firm` or covered. The seed then passes, but `Suspect` may need a set of its own. |
-| 8200042026 | A deleted version is back | The product. `staysDeleted` takes every device that replaced something for one that tidied, though this one only appended. | Count only strikes and deletions. The seed and the tests of refills then pass. |
-| 8200034983 | A device goes on failing to recover | The product, since discards wait for members' saves. `recovery.admit` sets `stalledFor` though what the save awaits is lost. Nothing is dropped. | Refuse only if the removed device's headers would admit it, or its author has not been on since. Not tried. |
-| 8200029188 | An undo lists a removal that it does not make | The product's list. Two ids show as one entry, and `stays` in `noteRemoved` weighs only their bodies. | Also count another device's move of the same bytes, as `removeFile` does. The seed then passes. |
-| 8200049369, `half-told-hard`, at fcb8105d | An undo does not list a file that goes | Probably the check. Striking half-sent files frees the suspect's own deletion of a file that it had made. Only another's chmod goes with it. | Have `whyUnlistedByAnUndo` excuse that. |
-| 8200059879, `half-told-hard` | An undo's version is gone | Not traced. One holder of the bytes had lost them, and the other was then evicted, so it may be the check. | |
-| 8200068583, 8200088666 | **A change is called deposited, and does not show** | Not traced. In the first a member loses its content and is evicted meanwhile. In the second the only other member has had its disk emptied and then put back, so it may be the check. | |
-| 8200097903 | **An acknowledged chmod would not survive a power cut** | Not traced. It is of a file that had just come from another device. | |
-| 8200072535 | A replaced version is back, as a conflict copy | Not traced. | |
-| 8200073847; 8200078574, 8200082345, 8200093665; 8200095699 of `half-told-hard` | As 8200001479; as 8200034983; as 8200059879 | Only the complaints were compared. | |
+| Seed | Fails with | Outcome |
+|---|---|---|
+| 8200049369, `half-told-hard` | An undo does not list a file that goes | **Open.** Striking half-sent files frees the suspect's own deletion of a file that it had made. Only another's chmod goes with it. The list is wrong, so the check stays as it is. |
+| 8200001346 | A deposited save is gone | [Fixed](deposited-edit-outlives-its-base.md). |
+| 8200001479, 8200073847 | A false mark of synced | [Fixed](record-marks-a-save-that-only-settled.md). |
+| 8200042026 | A deleted version is back | [Fixed](refill-takes-an-editor-for-a-tidier.md). |
+| 8200034983, 8200078574, 8200082345, 8200093665 | A device goes on failing to recover | [Fixed](members-saves-dropped-with-their-carrier.md). |
+| 8200029188 | An undo lists a removal that it does not make | [Fixed](undo-lists-a-name-that-a-move-keeps.md). |
+| 8200068583 | A change is called deposited, and does not show | [Fixed](deposited-on-a-part-of-a-report.md). The guess that an eviction caused it was wrong. |
+| 8200097903 | An acknowledged chmod would not survive a power cut | [Fixed](rename-of-placeholder-undone-by-restart.md). It was on the disk, and waited. |
+| 8200072535 | A replaced version is back, as a conflict copy | [Fixed](disputed-version-rescued-too-soon.md). |
+| 8300000131, of a later sweep | A save shows ahead of an earlier one | [Fixed](torn-envelope-revived-by-a-later-mark.md). |
+| 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
+| 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 
 8200004231 hung in the simulator itself: a rehearsal took a checkpoint without claiming the store. That is fixed, and `TestARehearsalTakesACheckpointWhileACommitIsDue` holds it.
 8200006966 was the check: a put had kept a chunk of an unrelated text, and the excuse for a restored member did not know. `TestAPutIsKinToTheTextWhoseChunkItKeeps` holds that.

@@ -139,6 +139,8 @@ func (p *process) checkDeposited(saves []*save) {
 			w.excuse(nobodyToCollect)
 		} else if why := w.whyUndeposited(s, g, left); why != "" && w.explainsEach(s, w.lacks(s.versions, all), left) {
 			w.excuse(why)
+		} else if why := w.whyOrphaned(s, left); why != "" {
+			w.excuse(why)
 		} else if g.empty() && w.wasHarmed(s, w.gapOf(s.versions, stockOf(left))) { // They have refused a parcel for a lie about it.
 			w.excuse(lostByAKeeper)
 		} else {
@@ -148,6 +150,16 @@ func (p *process) checkDeposited(saves []*save) {
 			w.fail(Durable, "%v was called deposited, and without its author no member shows it: they lack headers %v and contents %v", s, g.headers, g.contents)
 		}
 	}
+}
+
+// whyOrphaned returns the excuse, if a save follows a header that was lost before the rehearsal. The members
+// may then have refused its old parcels for that, so only what was lacking before needs a fault.
+func (w *world) whyOrphaned(s *save, left []*device) excuse {
+	g := w.lacks(s.versions, w.withDepots(stockOf(left), w.depots.keepers...))
+	if len(g.headers) == 0 || !w.explainsEach(s, g, left) {
+		return ""
+	}
+	return w.whyUndeposited(s, gap{headers: g.headers}, left)
 }
 
 // depositStands reports whether the survivors owe a save for having been called deposited.

@@ -40,10 +40,10 @@ type device struct {
 	// seen is the log that it last reported as seen, or nil after losing it.
 	seen *circle.Log
 	// lostAt, joinedAt and killedAt are the ledger's clock when it last lost its disk,
-	// joined, and stopped without a flush.
-	lostAt, joinedAt, killedAt int
-	belongings                 []belonging
-	stolen                     *theft
+	// joined, and stopped without a flush. removedAt is when a device first saw that tenure end.
+	lostAt, joinedAt, killedAt, removedAt int
+	belongings                            []belonging
+	stolen                                *theft
 	// damagedAt is that clock when content was last erased or damaged on its disk.
 	damagedAt int
 	// failedRecoveries counts those in a row of each device's work, which its owner remembers across restarts.

@@ -125,6 +125,11 @@ func (p *process) sawLog(log *circle.Log) {
 		w.fail(Agreed, "%v has forgotten a record that it had seen", p.device)
 	}
 	p.seen, w.stirred = log, w.now
+	for _, d := range w.devices {
+		if _, known := log.Device(d.id()); known && !log.Live(d.id()) && d.removedAt <= d.joinedAt && !w.rehearsal {
+			d.removedAt = w.ledger.clock
+		}
+	}
 	for _, t := range w.ledger.texts {
 		_, held := t.beenOn[p.device]
 		t.alone = t.alone || held && p.onlyMember()
