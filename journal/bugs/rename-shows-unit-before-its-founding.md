@@ -12,3 +12,6 @@
 
 **The rest.** If the directory's first name had come as a stub, it had none to stay under (schedules 7000836 and 7007255). It is now hidden, like any new unit. If its maker is lost, it shows with what it has and is not deleted.
 `TestADirectoryWhoseFirstNameWasSkippedIsHiddenUntilItIsAWholeUnit` shows both.
+
+**A first name that waited.** If that name had come whole and never shown, it left a ghost, and the directory was taken for a deleted one (schedule 17002625). The rename then showed at once, and merged with this device's own bundle of that name.
+A ghost now counts only if something else has replaced that name: `TestADirectoryWhoseFirstNameNeverShowedIsHiddenUntilItIsAWholeUnit`.

@@ -37,6 +37,7 @@ From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed 
 | 16121344, 16121583 | A first try at the index's fix left an end parked. They led to [a move that two deletions undid](two-deletions-undo-a-units-move.md). |
 | 16132168 | With thin history, `restore --at` succeeded without a unit that had expired with its parents. It now names them. |
 | 16141883 | [A side under a copy's name](restore-drops-side-under-a-copys-name.md) |
+| 17002625, the one failure in 10,000 from 17000000 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
 
 ## Open
@@ -47,7 +48,6 @@ Any change to the replica may shift a schedule.
 
 | Seed | Mask | What happens |
 |---|---|---|
-| 17002625 | none | The one failure in 10,000 from 17000000, at a0754532. A bundle that one device makes has the other's file in it, as a conflict copy. Not traced. |
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 | 16141943 | 16776787 | A bundle that `restore --at` brings back shows empty on a peer, as the restore arrives. See below. |

@@ -123,7 +123,7 @@ func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 		return false
 	}
 	top := t.dirs[v.Dir]
-	if top == nil || top.unit == nil || !top.exists() && top.ghost != nil || top.unit.stamped() || top.unit.apart() {
+	if top == nil || top.unit == nil || !top.exists() && top.ghost != nil && !t.aloneReplaces(v) || top.unit.stamped() || top.unit.apart() {
 		return false
 	}
 	for _, text := range top.unit.parkedStamps() {
@@ -143,6 +143,14 @@ func (t *Tree) parkFoundingRename(v *Version, victims []removed) bool {
 		}
 	}
 	return false
+}
+
+// aloneReplaces reports whether nothing else has replaced v's victims. One that was skipped leaves a ghost too, though nobody deleted it.
+func (t *Tree) aloneReplaces(v *Version) bool {
+	return len(v.Replaces) > 0 && !slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
+		old := t.Named(ref)
+		return old == nil || slices.ContainsFunc(t.replacers(old), func(by *Version) bool { return by.Dot != v.Dot })
+	})
 }
 
 // tornBasis returns the saves that a power cut may have taken from under the founding which leads to a state,

@@ -34,6 +34,24 @@ func TestADirectoryWhoseFirstNameWasSkippedIsHiddenUntilItIsAWholeUnit(t *testin
 	}
 }
 
+// The first name has come whole, and has waited until the rename replaced it.
+func TestADirectoryWhoseFirstNameNeverShowedIsHiddenUntilItIsAWholeUnit(t *testing.T) {
+	maker, d := newDevice(t, "A"), newDevice(t, "B")
+	maker.put("t/a", "a")
+	maker.put("t/b", "b")
+	maker.stamping(func(p *Plan) error { return p.Rename("t", "x.app", RenameOptions{}) })
+	first, a, b, basis, rename, note := maker.log[0], maker.log[1], maker.log[2], maker.log[3], maker.log[4], maker.log[5]
+	rename.Needs = append(slices.Clip(rename.Needs), basis.Dot) // as a replica has it
+	d.Add(&first, false)
+	for _, v := range []Version{a, basis, rename} {
+		d.receive(v)
+	}
+	d.want()
+	d.receive(b)
+	d.receive(note)
+	d.want("x.app/", "x.app/a=a", "x.app/b=b")
+}
+
 func TestARepositoryThatChangesWhileAFoundingIsParkedStaysWhole(t *testing.T) {
 	maker, other, d := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
 	maker.stamping(func(p *Plan) error { return p.Put("p/.git/HEAD", Write{Content: ref("head")}) })
