@@ -52,6 +52,7 @@ type author struct {
 	unsent causal.Set
 	order  order.Tracker
 	lone   latest
+	models models
 }
 
 // begin is called once the archive is loaded. A move of a file that is elsewhere
@@ -263,6 +264,9 @@ func (a *author) write(p pen, by order.Program, drafts []folder.Draft, receipt *
 	receipt.Versions = append(receipt.Versions, versions[:asked]...)
 	for i, v := range versions {
 		a.written.Add(v.Dot)
+		if model := drafts[i].CutFrom; model.Seq > 0 && r.archive.live(model.Dot) {
+			a.models.note(v.Dot, model, r.archive.firm.Pending())
+		}
 		r.cache.worked(v)
 		a.record(&placings[i], v)
 		receipt.add(v, made[i].Borrowed || !v.Content.Stored())

@@ -75,6 +75,8 @@ type supplier struct {
 	// guessed has the versions of which it is not to be asked for chunks on the
 	// chance that it has some: see wants.guess.
 	guessed causal.Set
+	// frugal is set if its link is metered, so that it is asked for no history.
+	frugal bool
 }
 
 type inbound struct {

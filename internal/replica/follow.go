@@ -84,6 +84,11 @@ func describeChange(tree *folder.Tree, d *folder.Draft, bulk bool) (c order.Chan
 	} else if d.Role == folder.Move {
 		add(tree.NamesOf(d.File), false)
 	}
+	if d.CutFrom.Seq > 0 {
+		if model := tree.Named(d.CutFrom); model != nil {
+			add(tree.NamesOf(model.File), false)
+		}
+	}
 	for _, ref := range d.Replaces {
 		old := tree.Named(ref)
 		if old == nil || old.Kind == folder.Stub || old.Kind == folder.Cuts {

@@ -123,7 +123,7 @@ func (w *wants) notJustHistory(f *supplier) (dots causal.Set) {
 
 func (w *wants) fillHistory(f *supplier) (more bool) {
 	among, needed, relieving := f.report.Content, w.notJustHistory(f), w.r.affordable(w.r.depot.relieving())
-	if w.r.meter.on || !w.r.space.Disk().FitsHistory(0) {
+	if w.r.meter.on || f.frugal || !w.r.space.Disk().FitsHistory(0) {
 		among = needed.Union(among.Intersect(relieving))
 	}
 	isLarge := func(v *folder.Version) bool { return v.Content.Size > fetch.Small }

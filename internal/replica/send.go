@@ -194,7 +194,9 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	now, waited := r.cfg.Now(), f.source.Waiting()
 	frame = protocol.AppendRequests(frame, fetcher.Demands(f.source, lane.Urgent, now), true)
 	requests, pressing := fetcher.Demands(f.source, lane.Bulk, now), protocol.ForReader
-	if r.wants.fill(&f.supplier); !r.space.Full() {
+	f.frugal = f.session.metered()
+	r.wants.fill(&f.supplier)
+	if !r.space.Full() {
 		requests = append(requests, fetcher.Requests(f.source, fetch.Awaited, now)...)
 	}
 	awaited := len(requests) > 0

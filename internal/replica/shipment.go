@@ -126,7 +126,8 @@ const maxResent = 128 << 10
 
 // bases returns the contents that v may share chunks with, and that the peer should have.
 func (f *flow) bases(v *folder.Version) (bases []content.Ref) {
-	for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
+	sources := f.r.sourcesOf(v)
+	for _, ref := range sources[:min(len(sources), 4)] {
 		old := f.r.archive.tree.Named(ref)
 		if old == nil || !old.Content.Stored() {
 			continue

@@ -231,23 +231,20 @@ func (r *rota) rewrite() {
 	}
 }
 
-// patch changes the start of a file that is here, in place or by renaming another over it.
+// patch changes the start of a file that is here, in place or in a copy, which it may then rename over it.
 func (r *rota) patch() {
-	path, start, byRenaming := r.workingFile(), r.newBytes(tiny/2), choose(r, true, false)
+	path, start := r.workingFile(), r.newBytes(tiny/2)
+	to := choose(r, path, hidden(fmt.Sprint("copy", r.written)))
+	renamed := to != path && choose(r, true, true, false)
 	r.act(func(p *process) {
 		for _, e := range p.files() {
 			if e.Path != path || p.lacks(e.Content) {
 				continue
 			}
-			old := r.ledger.textOf(e)
-			data := slices.Concat(start, old.data[len(start):])
-			if !byRenaming {
-				r.write(path, data, old)
-				continue
+			r.write(to, slices.Concat(start, r.ledger.textOf(e).data[len(start):]), &e)
+			if renamed {
+				r.act(func(p *process) { p.renameFile(to, path) })
 			}
-			temp := hidden(fmt.Sprint("temp", r.written))
-			r.write(temp, data, old)
-			r.act(func(p *process) { p.renameFile(temp, path) })
 		}
 	})
 }
@@ -268,13 +265,13 @@ func (r *rota) newBytes(size int) []byte {
 }
 
 // write saves some bytes. They share chunks with from, unless that is nil.
-func (r *rota) write(path string, data []byte, from *text) {
+func (r *rota) write(path string, data []byte, from *folder.Entry) {
 	r.act(func(p *process) {
 		lease := p.replica.Lease(lane.Urgent)
 		defer lease.Release()
 		var old content.Ref
 		if from != nil {
-			old = from.ref
+			old = from.Content
 			_ = p.replica.View(func(*folder.Tree) { lease.Pin(old) }) // Change reports the same error
 		}
 		var write folder.Write
@@ -287,7 +284,14 @@ func (r *rota) write(path string, data []byte, from *text) {
 			p.refused(err)
 			return
 		}
-		r.ledger.addText(data, write.Content, from)
-		p.save(lane.Urgent, "put", path, write)
+		r.ledger.addText(data, write.Content, r.ledger.texts[old.Sum])
+		p.change(lane.Urgent, &save{what: "put", path: path, text: r.ledger.texts[write.Content.Sum]}, func(t *folder.Tree, plan *folder.Plan, s *save) error {
+			s.replaces = fileAt(t, path)
+			err := plan.PutThrough(path, write)
+			if err == nil && from != nil && from.Path != path {
+				plan.Drafts[plan.Subject].CutFrom = from.Version.Ref()
+			}
+			return err
+		})
 	})
 }

@@ -192,7 +192,7 @@ func TestRsyncAndTar(t *testing.T) {
 
 func TestSmallEditOfALargeFileSendsLittle(t *testing.T) {
 	a, b := pair(t)
-	a.sh(`seq 1500000 > f`) // 11 MB
+	a.sh(`{ head -c 6000000 /dev/urandom; printf '\n777777\n'; head -c 6000000 /dev/urandom; } > f`)
 	sync(a, b)
 	for _, edit := range []string{
 		`printf x | dd of=f bs=1 seek=5000000 conv=notrunc`,

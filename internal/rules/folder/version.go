@@ -271,6 +271,8 @@ type Draft struct {
 	Repeats *causal.Repeat
 	// CopyOf is the version whose bytes it gives a new file. It takes effect wherever that has.
 	CopyOf causal.Dot
+	// CutFrom is another file's version with which it shares many chunks. Later changes to that file follow it.
+	CutFrom causal.Ref
 	// Intent and Undoes are as in the header. A program's change takes that program's Op.
 	Intent causal.Intent
 	Undoes *causal.Undoing

@@ -34,6 +34,8 @@ type PutOptions struct {
 	// From is the lease that holds the content given to Commit, if that came from
 	// LeaseFor or from a File.
 	From *replica.Lease
+	// Model is an open file that the editor of that content was told it may resemble.
+	Model *File
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
@@ -166,10 +168,20 @@ func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Edit
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
 		from := cmp.Or(opts.From, f.shared.lease())
-		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(_ *layer, p *folder.Plan, w folder.Write) error {
-			return p.PutThrough(path, w)
+		cut := opts.Model.sharesWith(from, ref)
+		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+			err := p.PutThrough(path, w)
+			if err == nil && cut && p.Subject >= 0 && l.r == from.Replica() {
+				p.Drafts[p.Subject].CutFrom = opts.Model.Version.Ref()
+			}
+			return err
 		})
 	})
+}
+
+// sharesWith reports whether much of a content that a lease holds is in the file's chunks. The file may be nil.
+func (f *File) sharesWith(lease *replica.Lease, ref content.Ref) bool {
+	return f != nil && f.Version != nil && f.lease.Replica() == lease.Replica() && lease.Replica().Resembles(ref, f.Content)
 }
 
 // commit has plan write w, whose content from holds, on the layer that takes it.
