@@ -24,13 +24,16 @@ type placing struct {
 // nothing but follow, for a draft that has too many.
 func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]placing, error) {
 	archive, all := &a.r.archive, make([]placing, len(drafts))
+	if by != 0 {
+		a.order.SetSlow(a.r.slow(), ties{archive})
+	}
 	for i := range drafts {
 		d, at := &drafts[i], &all[i]
 		if d.GivesUp || d.Unordered || d.IsStrike() && len(d.Replaces) == 0 {
 			continue
 		}
 		at.Change, at.follows = describeChange(archive.tree, d, p == bulkPen)
-		at.Program = by
+		at.Program, at.Destroys = by, by != 0 && destroys(archive.tree, d)
 		at.follows.AddAll(causal.SetOf(d.Follows...))
 		at.follows.AddAll(a.r.overtake(by, d, &at.Change, a.order.Follows(&at.Change, a.unsettled())))
 		for at.follows = archive.log.Frontier.Within(at.follows); at.follows.Len() > maxFollows; {
@@ -43,6 +46,32 @@ func (a *author) placings(p pen, by order.Program, drafts []folder.Draft) ([]pla
 		}
 	}
 	return all, nil
+}
+
+// ties is the order.Graph of an archive.
+type ties struct{ *archive }
+
+func (t ties) Followers(d causal.Dot) []causal.Dot { return t.firm.Followers(d) }
+
+func (t ties) Followed(d causal.Dot) (follows, replaces []causal.Dot) {
+	v := t.tree.Get(d)
+	if v == nil {
+		return nil, nil
+	}
+	for _, ref := range v.Replaces {
+		if t.firm.Pending().Has(ref.Dot) {
+			replaces = append(replaces, ref.Dot)
+		}
+	}
+	return v.Needs, replaces
+}
+
+// destroys reports whether a draft deletes something, puts other bytes in a file's place by renaming, or leaves half of a file or less.
+func destroys(tree *folder.Tree, d *folder.Draft) bool {
+	return removes(d) || slices.ContainsFunc(d.Replaces, func(ref causal.Ref) bool {
+		old := tree.Named(ref)
+		return old != nil && old.Kind == folder.File && old.Content.Stored() && (old.File != d.File || d.Content.Size <= old.Content.Size/2)
+	})
 }
 
 // joinsOf returns drafts that do nothing but follow some changes.

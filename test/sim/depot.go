@@ -24,6 +24,8 @@ type depots struct {
 	depositors map[causal.Dot][]depositor
 	// discarded has the work that the owner has chosen to throw away.
 	discarded causal.Set
+	// tight is set once the quota has been less than the default.
+	tight bool
 	// mended is set once the faults have ended.
 	mended bool
 }
@@ -167,8 +169,12 @@ func (w *world) spoilDepot() {
 }
 
 func (w *world) setQuota() {
-	quota := pick(w, []int64{0, 3 << 10, 20 << 10, 200 << 10, depot.DefaultQuota})
+	w.limitDepots(pick(w, []int64{0, 3 << 10, 20 << 10, 200 << 10, depot.DefaultQuota}))
+}
+
+func (w *world) limitDepots(quota int64) {
 	w.note(nil, "depot's quota", quota)
+	w.depots.tight = w.depots.tight || quota < depot.DefaultQuota
 	for _, k := range w.depots.keepers {
 		k.SetQuota(quota)
 	}

@@ -12,6 +12,15 @@ import (
 )
 
 var depositDoctorings = []doctoring{
+	{"holds", "the change does not wait for the slow save", func(r *record, explained bool) excuse {
+		note, e := r.put("note")
+		if r.saved.slow = true; explained {
+			e.Version.Needs = []causal.Dot{r.report.Dot}
+			delete(r.headers, e.Dot)
+			r.headers.enter(r.a, e.Version)
+		}
+		return holdsIf(note.restsOnASlowSave(r.saves, r.headers))
+	}},
 	{"holds", "the device has had what was edited", func(r *record, explained bool) excuse {
 		edit, _ := r.put("report", r.report)
 		note, _ := r.put("note")

@@ -106,6 +106,8 @@ type save struct {
 	returned []folder.FileID
 	// follows is the change before it by the same program, if a program made it.
 	follows *save
+	// slow is set if a program made a change while this one was large, and waited for a depot that was short of room.
+	slow bool
 	// brings are the texts that a restore or an undo has saved again.
 	brings []*text
 	// borrowed are the texts that its versions name, and that were not on the device.

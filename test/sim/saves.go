@@ -242,6 +242,7 @@ func (p *process) change(l lane.Lane, s *save, fill func(*folder.Tree, *folder.P
 	change := func(plan func(*folder.Tree) ([]folder.Draft, error)) (*replica.Receipt, error) {
 		if l == lane.Urgent && p.replica.Self()[0]%2 == 1 {
 			s.follows, inOrder = p.lastInOrder, true
+			p.noteSlow()
 			return p.replica.ChangeInOrder(1, plan)
 		}
 		return p.replica.Change(l, plan)

@@ -72,9 +72,7 @@ func (h household) begin(w *world) *rota {
 	if !h.rough || len(w.depots.keepers) == 1 {
 		w.useOnly(w.depots.keepers[0])
 	}
-	for _, k := range w.depots.keepers {
-		k.SetQuota(int64(r.quota))
-	}
+	w.limitDepots(int64(r.quota))
 	w.run(stepTime)
 	w.keepApart()
 	for _, d := range slices.Backward(w.devices) {

@@ -5,7 +5,7 @@
 //
 // Changes belong together if one program made them, if they are in one repository, or
 // if one's name extends the other's, as mail.idx does mail. A deletion also belongs with the
-// earlier changes in its directory.
+// earlier changes in its directory. A program's changes pass its saves that will not arrive soon: see SetSlow.
 package order
 
 import (
@@ -48,6 +48,8 @@ type Change struct {
 	// Bulk marks a part of one large change, such as an import, that rests on no other part.
 	// Only deletions are then ordered, against its directories.
 	Bulk bool
+	// Destroys says that it takes a file's bytes away, which its program may just have put into another.
+	Destroys bool
 }
 
 // A key names a group of changes.
@@ -73,6 +75,8 @@ type tail struct {
 	// change before it hears of that.
 	last    causal.Dot
 	earlier causal.Set
+	// passed has those of a program's that only a change which Destroys will follow.
+	passed causal.Set
 }
 
 // Tracker remembers the latest changes of each group. The zero Tracker knows of none. It
@@ -80,6 +84,7 @@ type tail struct {
 type Tracker struct {
 	tails map[key]*tail
 	swept int // how many the last sweep left
+	jam   jam
 }
 
 // Stems yields the names that a name extends: each part of it that ends before a dot, a dash
@@ -129,10 +134,17 @@ func (c *Change) groups(follow, join func(key)) {
 // Follows returns the changes that c must follow. pending has those that have yet to settle.
 func (t *Tracker) Follows(c *Change, pending causal.Set) (dots causal.Set) {
 	c.groups(func(k key) {
-		if tail := t.tails[k]; tail != nil {
-			dots.Add(tail.last)
-			dots.AddAll(tail.earlier.Intersect(pending))
+		tail := t.tails[k]
+		if tail == nil {
+			return
 		}
+		latest := tail.earlier.Intersect(pending).Union(causal.SetOf(tail.last))
+		if k.kind == ofProgram && c.Destroys {
+			dots.AddAll(tail.passed.Intersect(pending))
+		} else if k.kind == ofProgram {
+			latest = t.jam.around(latest)
+		}
+		dots.AddAll(latest)
 	}, func(key) {})
 	return dots
 }
@@ -142,6 +154,9 @@ func (t *Tracker) Record(c *Change, d causal.Dot, follows causal.Set) {
 	if t.tails == nil {
 		t.tails = map[key]*tail{}
 	}
+	if len(follows.Intersect(t.jam.stuck)) > 0 {
+		t.jam.stuck.Add(d)
+	}
 	c.groups(func(key) {}, func(k key) {
 		old := t.tails[k]
 		if old == nil {
@@ -150,6 +165,11 @@ func (t *Tracker) Record(c *Change, d causal.Dot, follows causal.Set) {
 			old.earlier.Add(old.last)
 			old.earlier.RemoveAll(follows)
 			old.last = d
+			if k.kind == ofProgram {
+				old.passed.AddAll(old.earlier.Intersect(t.jam.stuck))
+				old.passed.RemoveAll(follows)
+				old.earlier.RemoveAll(old.passed)
+			}
 		}
 	})
 }
@@ -162,7 +182,8 @@ func (t *Tracker) Sweep(pending causal.Set) {
 	}
 	kept := map[key]*tail{}
 	for k, tail := range t.tails {
-		if tail.earlier = tail.earlier.Intersect(pending); len(tail.earlier) > 0 || pending.Has(tail.last) {
+		tail.earlier, tail.passed = tail.earlier.Intersect(pending), tail.passed.Intersect(pending)
+		if len(tail.earlier)+len(tail.passed) > 0 || pending.Has(tail.last) {
 			kept[k] = tail
 		}
 	}
