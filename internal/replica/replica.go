@@ -117,10 +117,11 @@ type Replica struct {
 	fetched        sync.Map // from a *Lease to the content.Ref that it keeps whole
 	stride         tempo.Stride
 
-	mu     lock.Mutex
-	gauges gauges
-	log    *circle.Log
-	book   copies.Book
+	mu       lock.Mutex
+	gauges   gauges
+	headways headways
+	log      *circle.Log
+	book     copies.Book
 
 	health      health
 	clock       *clock.Clock[Topic]

@@ -31,6 +31,7 @@ type Status struct {
 	// Arriving and ArrivingChanges count those of the rest that this device is storing as a second copy.
 	Arriving, ArrivingChanges int
 	Depot                     DepotStatus
+	Headway                   Headway
 	// TooLarge names the file among them, if any, of a Depot.Refusal of that type.
 	TooLarge []string
 	// Left has the removed devices that have left work in the depot.
@@ -155,6 +156,7 @@ func (r *Replica) status() Status {
 	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
 	s.Depot.Waiting = r.backlog(thin.Minus(deposited).Minus(arriving))
+	s.Headway = r.headway(s.Depot.Waiting, incoming)
 	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)

@@ -45,6 +45,11 @@ type Status struct {
 	Depot string     `json:"depot,omitempty"`
 	Left  []LeftWork `json:"left,omitempty"`
 
+	// Sending is of the work that is neither synced nor deposited, and WaitingSince is when the oldest of that was saved.
+	Sending      *Progress `json:"sending,omitempty"`
+	Fetching     *Progress `json:"fetching,omitempty"`
+	WaitingSince time.Time `json:"waiting_since,omitzero"`
+
 	// Absent counts the files whose content is not on this disk. Of those,
 	// AbsentUnsynced have fewer than two copies, and Unheld none that is known.
 	Absent         int `json:"absent"`

@@ -23,6 +23,9 @@ func EventOf(d *device.Device, e news.Event) Event {
 	case news.OneCopy:
 		out.Title, out.Command = "Some work has had only one copy for a day", "lockbox status"
 		out.Advice = "No other device has " + text.Count(e.Count, "file") + " yet. Switch on another of your devices, or open Lockbox and add one."
+	case news.AtRisk:
+		out.Title, out.Command = "Some work is still only on this device", "lockbox status"
+		out.Advice = "For ten minutes, no other device or depot has taken " + text.Count(e.Count, "change") + ". Open Lockbox to see why, and how far it has come."
 	case news.Eviction:
 		out.Title, out.Command = who+" was removed from your circle", "lockbox log"
 		out.Advice = "If you did not expect that, open Lockbox and see “Circle”."

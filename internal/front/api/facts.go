@@ -90,7 +90,8 @@ func (s Status) Facts(now time.Time) [][]string {
 	if s.Ignored > 0 {
 		rows = append(rows, []string{"Ignored", text.Count(s.Ignored, "file") + " on this device alone"})
 	}
-	if s.Incoming > 0 {
+	rows = append(rows, s.Headway()...)
+	if s.Fetching == nil && s.Incoming > 0 {
 		rows = append(rows, []string{"Fetching", text.Count(s.Incoming, "version")})
 	}
 	if s.StaleEnvelopes > 0 {

@@ -49,6 +49,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.addDepot(now.Status)
+	status.addProgress(now.Status)
 	status.addAwaitedSides(now.Status)
 	status.addMount(s.mount)
 	status.addUploads(uploading)

@@ -95,6 +95,10 @@ func syncGauge(client *api.Client) gauge {
 		traffic := fmt.Sprintf("sent %s, received %s",
 			text.Bytes(s.BytesSent-first.BytesSent), text.Bytes(s.BytesReceived-first.BytesReceived))
 		switch {
+		case s.Sending != nil && (s.PeersOnline > 0 || s.Depot == api.DepotReady || s.Depot == api.DepotFull):
+			return "sending " + s.Sending.Rest(), s.Sending.Share()
+		case s.Fetching != nil:
+			return "fetching " + s.Fetching.Rest(), s.Fetching.Share()
 		case s.PeersOnline == 0 && s.Depot == api.DepotReady && s.OnlyHere()+s.Incoming > 0:
 			return "with the depot: " + traffic, -1
 		case s.PeersOnline == 0:

@@ -241,6 +241,9 @@ func (c *syncCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			if change.Poll != nil {
 				e.printf("%s", pollInWords(change.Poll, unknownChanges(change.Poll)))
 			}
+			if s, err := client.Status(ctx); err == nil {
+				e.table(nil, s.Headway())
+			}
 			return
 		}
 		e.printf("%s", syncVerdict(change, func() string {

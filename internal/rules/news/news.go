@@ -19,6 +19,7 @@ const (
 	Conflict   Kind = "conflict"
 	Eviction   Kind = "eviction"
 	OneCopy    Kind = "one-copy"
+	AtRisk     Kind = "at-risk"
 	MassChange Kind = "mass-change"
 )
 
@@ -33,7 +34,7 @@ type Event struct {
 	// Device was evicted, or made a mass change. It is zero if a checkpoint hides who did.
 	Device circle.DeviceID `json:",omitzero"`
 	Count  int
-	// Since is when a mass change began, by its author's clock, or since when work has had one copy.
+	// Since is when a mass change began, by its author's clock, or since when work has had one copy or been at risk.
 	Since time.Time `json:",omitzero"`
 }
 
@@ -57,6 +58,8 @@ type Folder struct {
 	Shown, Lone causal.Set
 	// InTouch says that another member is in reach.
 	InTouch bool
+	// Waiting is zero in a circle of one.
+	Waiting Waiting
 }
 
 // Memory is what has been seen and told. Its exported fields are to outlast a restart.
@@ -66,6 +69,7 @@ type Memory struct {
 	Conflicts conflicts
 	Bursts    bursts
 	Lone      lone
+	AtRisk    atRisk
 }
 
 // See takes a look, and returns the events that it has added.
@@ -77,7 +81,7 @@ func (m *Memory) See(l Look) (events []Event) {
 	}
 	m.Evicted = l.Evicted
 	if f := l.Folder; f != nil {
-		events = slices.Concat(events, m.Bursts.see(f, l.Now), m.Conflicts.see(f.Conflicts, l.Now), m.Lone.see(f, l.Now))
+		events = slices.Concat(events, m.Bursts.see(f, l.Now), m.Conflicts.see(f.Conflicts, l.Now), m.Lone.see(f, l.Now), m.AtRisk.see(f.Waiting, l.Now))
 	}
 	for i := range events {
 		events[i].ID, events[i].Time = 1, l.Now

@@ -172,6 +172,33 @@ func TestWorkWithOneCopyIsToldAfterADay(t *testing.T) {
 	s.tells(day, "")
 }
 
+func TestWorkAtRiskIsToldAfterTenMinutes(t *testing.T) {
+	s := newScene(t)
+	for range 10 { // A long import, of which no file waits for long.
+		s.Folder.Waiting = Waiting{Changes: 5, Since: s.Now}
+		s.tells(8*time.Minute, "")
+	}
+	s.tells(3*time.Minute, "at-risk 5")
+	s.restart()
+	s.tells(time.Hour, "")
+
+	s.Folder.Waiting = Waiting{}
+	s.pass(time.Second)
+	s.Folder.Waiting = Waiting{Changes: 1, Since: s.Now, CutOff: true}
+	s.tells(8*time.Minute, "")
+	s.Folder.Waiting.Since = s.Now // It is saved again.
+	s.tells(3*time.Minute, "at-risk 1")
+
+	s.Folder.Waiting = Waiting{}
+	s.pass(time.Second)
+	s.Folder.Waiting = Waiting{Changes: 1, Since: s.Now}
+	s.pass(10 * time.Second)
+	s.Now = s.Now.Add(day) // It sleeps, and deposits soon after waking.
+	s.pass(20 * time.Second)
+	s.Folder.Waiting = Waiting{}
+	s.tells(time.Hour, "")
+}
+
 func TestAnEvictionIsToldAtOnceEvenWhileCatchingUp(t *testing.T) {
 	var m Memory
 	for i := range 2 * Kept {

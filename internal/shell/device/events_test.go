@@ -47,7 +47,7 @@ func TestASurveyCountsOnlyWhatOthersDoToFilesThatWereHere(t *testing.T) {
 	b.put("alone", "x", replica.Saved)
 	b.eventually("had one lone file", func() bool {
 		f := (&surveyor{d: b.Device}).folder(&last)
-		return f != nil && f.Lone.Len() == 1
+		return f != nil && f.Lone.Len() == 1 && f.Waiting.Changes == 1 && f.Waiting.CutOff && !f.Waiting.Since.IsZero()
 	})
 }
 

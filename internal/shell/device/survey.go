@@ -48,10 +48,15 @@ func evicted(log *circle.Log) (ids []circle.DeviceID) {
 // if the device cannot say yet.
 func (s *surveyor) folder(last *view) *news.Folder {
 	d := s.d
-	if d.replica.Status().State != circle.Member.String() {
+	status := d.replica.Status()
+	if status.State != circle.Member.String() {
 		return nil
 	}
 	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0}
+	if len(d.Log().Members()) > 1 {
+		changes := status.UnsyncedChanges - status.DepositedChanges - status.ArrivingChanges
+		f.Waiting = news.Waiting{Changes: changes, Since: status.Depot.Waiting.Since, CutOff: !f.InTouch && status.Depot.Open == 0}
+	}
 	var files causal.Set
 	var copies int
 	if d.replica.ViewFor(lane.Bulk, func(t *folder.Tree) {
