@@ -85,11 +85,11 @@ func savesThroughRelay(s *session) error {
 	}
 	hub := n.Hosts[2]
 	n.Block(func(from, to *wan.Host, udp bool) bool { return udp || from != hub && to != hub })
-	enrolment, err := s.startOrg(siteOf(hub))
+	o, err := s.startOrgAt(siteOf(hub), siteOf(hub).ip+":443")
 	if err != nil {
 		return err
 	}
-	c, err := s.circleOn(n.Hosts[:2], "--enrol", enrolment)
+	c, err := s.circleOn(n.Hosts[:2], "--enrol", o.enrolment)
 	if err != nil {
 		return err
 	}
@@ -109,12 +109,17 @@ func savesThroughRelay(s *session) error {
 	return c.holds(all)
 }
 
-// startOrg starts an organisation with one hub, and returns a user's enrolment file.
-func (s *session) startOrg(at site) (enrolment string, err error) {
+// An org is an organisation with one hub, and one user's enrolment file.
+type org struct {
+	admin, hub *device
+	enrolment  string
+}
+
+func (s *session) startOrgAt(at site, addr string) (org, error) {
 	admin, adminErr := s.newDevice(at)
 	hub, hubErr := s.newDevice(at)
-	addr, config, enrolment := at.ip+":443", hub.home+".config", admin.home+".enrolment"
-	return enrolment, inOrder(
+	config, enrolment := hub.home+".config", admin.home+".enrolment"
+	return org{admin, hub, enrolment}, inOrder(
 		func() error { return errors.Join(adminErr, hubErr) },
 		func() error { return admin.run("admin", "init", "--name", "helpdesk", "--hub", addr) },
 		func() error { return admin.run("admin", "hub-config", addr, "--out", config) },

@@ -46,6 +46,7 @@ type status struct {
 	PeersOnline    int    `json:"peers_online"`
 	StaleEnvelopes int    `json:"stale_envelopes"`
 	HubConnected   bool   `json:"hub_connected"`
+	Depot          string `json:"depot"`
 	BytesSent      int64  `json:"bytes_sent"`
 	BytesReceived  int64  `json:"bytes_received"`
 }
