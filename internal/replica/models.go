@@ -39,14 +39,25 @@ func (r *Replica) Resembles(ref, model content.Ref) bool {
 // sourcesOf returns the versions that v may share chunks with: those that it replaces, or else the one that it
 // was cut from. Where this run has not written it, that is taken to be the file that it was then renamed over.
 func (r *Replica) sourcesOf(v *folder.Version) []causal.Ref {
-	if model, ok := r.author.models.of[v.Dot]; ok {
+	tree := r.archive.tree
+	if model, ok := r.author.models.of[v.Dot]; ok && r.archive.standsUntil(model, v) {
 		return append(slices.Clone(v.Replaces), model)
 	} else if len(v.Replaces) > 0 || v.Content.Size <= maxResent {
 		return slices.Clone(v.Replaces)
 	}
-	next := r.archive.tree.Get(v.ReplacedBy())
+	next := tree.Get(v.ReplacedBy())
 	if next == nil || next.Content != v.Content {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(next.Replaces), func(ref causal.Ref) bool { return ref.Dot == v.Dot })
+}
+
+// standsUntil reports whether nothing has replaced a model, unless that has v's bytes. Otherwise the members may free it.
+func (a *archive) standsUntil(model causal.Ref, v *folder.Version) bool {
+	old := a.tree.Named(model)
+	if old == nil || old.ReplacedBy() == (causal.Dot{}) {
+		return old != nil
+	}
+	next := a.tree.Get(old.ReplacedBy())
+	return next != nil && next.Content == v.Content
 }

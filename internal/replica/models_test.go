@@ -59,6 +59,48 @@ func TestASaveByRenamingSendsAPeerItsChangedChunks(t *testing.T) {
 	}
 }
 
+func TestASaveByRenamingDepositsItsChangedChunks(t *testing.T) {
+	for _, how := range []string{"in reach", "later", "restarted"} {
+		t.Run(how, func(t *testing.T) {
+			w, laptop, desktop, edited := editApart(t)
+			steps := []func(){func() { laptop.putLike("f", "temp", edited) }, func() { laptop.move("temp", "f") }}
+			for how != "in reach" && len(steps) > 0 {
+				pop(&steps)()
+				w.run(time.Second)
+			}
+			if how == "restarted" {
+				laptop.reboot()
+			}
+			if l := w.visit(laptop, steps...); l.up > 1<<20 {
+				t.Errorf("100 new bytes cost %d", l.up)
+			}
+			w.visit(desktop)
+			desktop.wantFile("f", edited)
+		})
+	}
+}
+
+// The desktop keeps no history, and deletes the model. It has the copy's header, and has not read the depot.
+func TestTheModelOfADepositedCopyOutlastsItsDeletion(t *testing.T) {
+	w, laptop, desktop, edited := editApart(t)
+	save := laptop.putLike("f", "copy", edited)
+	w.visit(laptop)
+	laptop.wantLevel(save, Deposited, true)
+	desktop.reboot(func() { desktop.cfg.Retention.Age = folder.None })
+	desktop.SetMetered(true)
+	w.connect(laptop, desktop)
+	w.run(time.Minute)
+	desktop.remove("f")
+	w.run(time.Minute)
+	w.isolate(laptop)
+	w.run(2 * time.Hour)
+	desktop.mu.Do(func() { desktop.collector.Demand() })
+	w.run(time.Minute)
+	desktop.SetMetered(false)
+	w.visit(desktop)
+	desktop.wantFile("copy", edited)
+}
+
 func TestAFileStaysUntilWhatWasCutFromItHasCome(t *testing.T) {
 	w, n := newWorld(t, "a", "b")
 	a, photo := n[0], random(2<<20)

@@ -7,5 +7,6 @@
 
 **Fix.** The author remembers which version a new file was cut from, if a quarter or more is shared. After a restart, and on other devices, that is taken to be the file that it was renamed over.
 Later changes to the model follow the new file, so that nobody retires the base first.
+A member that deletes the model apart keeps its bytes while a large file in that directory has yet to come and the depot's labels are unread.
 
-**Tests.** `TestASaveByRenamingSendsAPeerItsChangedChunks`, `TestAFileStaysUntilWhatWasCutFromItHasCome`, and the old test with bytes that do not compress.
+**Tests.** `TestASaveByRenamingSendsAPeerItsChangedChunks`, `TestASaveByRenamingDepositsItsChangedChunks`, `TestTheModelOfADepositedCopyOutlastsItsDeletion`, `TestAFileStaysUntilWhatWasCutFromItHasCome`, and the old test with bytes that do not compress.
