@@ -48,6 +48,42 @@ func TestEvictingADeviceThatHasJustGoneIsNoContact(t *testing.T) {
 	})
 }
 
+func TestTheOldestWorkAtRiskComesFirstOnEveryPage(t *testing.T) {
+	hubtest.Run(t, 4, func(t *testing.T, o *hubtest.Org) {
+		now := time.Now().Unix()
+		for i, user := range []string{"eve", "bob", "dan", "cy", "fay", "ann"} {
+			d := o.Circle(user, "laptop")[0]
+			d.Stop()
+			d.Condition = func() dossier.Condition {
+				c := dossier.Condition{Version: "1", System: "linux", Unsynced: 3}
+				if user != "ann" {
+					c.Deposited, c.Risk = new(uint32(1)), &dossier.Risk{Since: now - 1000 + int64(i), Bytes: 1e9 - (time.Now().Unix() - now), Depot: "full"}
+				}
+				return c
+			}
+			o.Start(d)
+		}
+		o.Pass(20 * time.Second)
+		var paged []admin.Device
+		for from := range 6 {
+			s := &admin.Selection{Sieve: dossier.Sieve{Unsynced: true, ByAge: true}, From: from}
+			must.Get(o.Admin.Fleet.Select(t.Context(), 1, s))
+			paged = append(paged, s.Devices...)
+		}
+		all := must.Get(o.Admin.Fleet.Devices(t.Context(), ""))
+		admin.SortByRisk(all)
+		for _, devices := range [][]admin.Device{paged, all} {
+			var users []string
+			for _, d := range devices {
+				users = append(users, d.User)
+			}
+			if d := devices[0]; strings.Join(users, " ") != "eve bob dan cy fay ann" || d.AtRiskSince.Unix() != now-1000 || d.AtRiskBytes < 1e8 || d.Depot != "full" || d.OnlyCopies() != 2 {
+				t.Errorf("the order is %v, and the first %+v", users, d)
+			}
+		}
+	})
+}
+
 func TestDepositedFilesPutNoDeviceAtRisk(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		deposited := map[string]*uint32{"all": new(uint32(3)), "some": new(uint32(2)), "untold": nil}

@@ -33,6 +33,11 @@ type Device struct {
 	// Deposited counts those of them that a depot has. It is not known if the device or its hubs run 0.3.1, and
 	// a listing of the whole fleet has it only where there are any unsynced.
 	Deposited *int `json:"deposited,omitempty"`
+	// These three describe the rest, and are known when Deposited is: when the oldest was saved, by
+	// the device's clock, how much has yet to leave it, and the state of its depot.
+	AtRiskSince time.Time `json:"at_risk_since,omitzero"`
+	AtRiskBytes int64     `json:"at_risk_bytes,omitempty"`
+	Depot       string    `json:"depot,omitempty"`
 	// Ignored counts the files that it does not sync. It is known only of one user's devices, and if neither they nor their hubs run 0.2.0.
 	Ignored int `json:"ignored,omitempty"`
 	// Serial is the serial number that it gave last. A listing of the whole fleet lacks it too.
@@ -47,9 +52,20 @@ func (d Device) HasUnsynced() bool {
 	return d.State == circle.Member.String() && d.Unsynced != nil && *d.Unsynced > 0
 }
 
-// AtRisk reports whether some of those are not known to be in a depot either.
-func (d Device) AtRisk() bool {
-	return d.HasUnsynced() && (d.Deposited == nil || *d.Deposited < *d.Unsynced)
+// InDepot counts the unsynced files that are known to be in a depot.
+func (d Device) InDepot() int { return *cmp.Or(d.Deposited, new(0)) }
+
+// OnlyCopies counts the others.
+func (d Device) OnlyCopies() int { return *cmp.Or(d.Unsynced, new(0)) - d.InDepot() }
+
+// AtRisk reports whether the device is a member that has such files.
+func (d Device) AtRisk() bool { return d.HasUnsynced() && d.OnlyCopies() > 0 }
+
+// SortByRisk puts the devices with the oldest such files first, and those that have not given an age last.
+func SortByRisk(devices []Device) {
+	slices.SortStableFunc(devices, func(a, b Device) int {
+		return dossier.OldestFirst(max(a.AtRiskSince.Unix(), 0), max(b.AtRiskSince.Unix(), 0))
+	})
 }
 
 // Below reports whether the device is a member that has not said that it runs the least version or a later one,
@@ -125,6 +141,9 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 			device.Ignored, device.Serial = int(c.Ignored), c.Serial()
 			if c.Deposited != nil {
 				device.Deposited = new(int(c.Unsynced - c.OnlyCopies()))
+			}
+			if since := c.AtRiskSince(); since != 0 {
+				device.AtRiskSince, device.AtRiskBytes, device.Depot = when(since), max(c.Risk.Bytes, 0), c.Risk.Depot
 			}
 		}
 		if d.Asked != 0 { // A thief's wild date must not hide the request.

@@ -33,7 +33,11 @@ func (lib *library) takeHeadcount(ctx context.Context, sieves []dossier.Sieve, f
 		var calls errgroup.Group
 		calls.Go(func() (err error) { a.listings, err = itemise(ctx, hub, *div.apart[hub]); return err })
 		calls.Go(func() (err error) {
-			a.counts, err = wire.Call[wire.Counts](ctx, hub, &wire.Count{Apart: *div.apart[hub], Absent: div.absent, Sieves: sieves, First: first})
+			count := &wire.Count{Apart: *div.apart[hub], Absent: div.absent, Sieves: sieves, First: first}
+			if !hub.Before5() {
+				count.AddByAge()
+			}
+			a.counts, err = wire.Call[wire.Counts](ctx, hub, count)
 			if err == nil && len(a.counts.Sifted) != len(sieves) {
 				return wire.ErrUnexpected
 			}
@@ -117,7 +121,7 @@ func (h *headcount) count(o *Overview) {
 	o.Users, o.Alone = len(h.users()), sortedRefs(o.Alone)
 }
 
-// A Selection is one page of the members that pass a sieve, in the order of Devices.
+// A Selection is one page of the members that pass a sieve, in the order of Devices unless the sieve is by age.
 type Selection struct {
 	Sieve dossier.Sieve
 	From  int // members before the page; it becomes 0 if there are no more than that
@@ -166,14 +170,17 @@ func (fl *Fleet) Select(ctx context.Context, rows int, selections ...*Selection)
 	for i, s := range selections {
 		var devices []Device
 		for _, id := range circles[i] {
-			one := shown.circles[id]
+			one, before := shown.circles[id], len(devices)
 			for j, d := range describe(one.Listing, seals) {
 				if s.Sieve.Passes(one.Devices[j]) {
 					devices = append(devices, d)
 				}
 			}
+			if passed := sortedDevices(devices[before:]); s.Sieve.ByAge {
+				SortByRisk(passed)
+			}
 		}
-		s.Devices = sortedDevices(devices)[min(skipped[i], len(devices)):min(skipped[i]+rows, len(devices))]
+		s.Devices = devices[min(skipped[i], len(devices)):min(skipped[i]+rows, len(devices))]
 	}
 	return versions, fl.logs.askUnheard(ctx, shown.partial).Err()
 }

@@ -98,11 +98,8 @@ func (a *account) useLocked(from origin, f func(*rules.Book)) error {
 		}
 	}
 	seq := a.book.Seq()
-	a.tally(a.book.Used(), a.book.Owed())
-	now := time.Now()
-	quota, headroom := a.quota(now)
-	a.book.Follow(d.hub.Log(a.id), quota, now)
-	a.book.Partial, a.book.Short, a.book.Headroom = a.partial(), a.short.Load(), headroom
+	a.follow()
+	a.book.Partial, a.book.Short = a.partial(), a.short.Load()
 	f(a.book)
 	if changes := a.book.Changes(); changes.Size() > 0 {
 		a.stored += changes.Size()

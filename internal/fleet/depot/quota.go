@@ -29,20 +29,28 @@ func (d *Depot) capacity(now time.Time) (capacity, headroom int64) {
 	return g.capacity, g.headroom
 }
 
-// quota returns what the circle may hold now, and how much more for small saves. The caller holds the lock.
-func (a *account) quota(now time.Time) (quota, headroom int64) {
-	d := a.depot
-	allowed := d.hub.Quota()
-	quota = allowed
+// follow tells the book its log, the time, and what it may hold now. The caller holds the lock.
+func (a *account) follow() {
+	d, b, now := a.depot, a.book, time.Now()
+	a.tally(b.Used(), b.Owed())
+	log := d.hub.Log(a.id)
+	allowed := d.hub.Quota(log)
+	quota := allowed
+	b.Headroom, b.Elsewhere = 0, 0
 	if !d.packs.Drains() {
 		capacity, beyond := d.capacity(now)
 		room := capacity - (d.used.Load() - a.used)
 		quota = min(allowed, max(rounded(room), 1)) // Zero would say that it is off.
-		headroom = max(0, min(allowed, rounded(room+beyond))-quota)
+		b.Headroom = max(0, min(allowed, rounded(room+beyond))-quota)
+	}
+	if quota < allowed {
+		if others, _ := d.hub.Keepers(a.id); len(others) > 0 {
+			b.Elsewhere = allowed
+		}
 	}
 	a.pinched.Store(quota < allowed)
 	a.cramped.Store(quota < allowed && a.used > quota/16*13)
-	return quota, headroom
+	b.Follow(log, quota, now)
 }
 
 // rounded gives up under 2% of a size, so that members are not sent a listing for each write to the disk.

@@ -24,7 +24,7 @@ func TestAKeeperWithNoRoomSaysThatOthersHaveMore(t *testing.T) {
 		d.tight.Store(true)
 		second, c := w.save(w.Hubs[1], 1), w.call(h, w.b)
 		w.Pass(time.Second)
-		if listed, err := c.Listed(); err != nil || len(listed) != 1 || !c.Partial.Load() {
+		if listed, err := c.Listed(); err != nil || len(listed) != 1 || !c.Partial.Load() || !c.Rooms.Load().Cramped {
 			t.Fatalf("it lists %d parcels, as partial: %v, %v", len(listed), c.Partial.Load(), err)
 		}
 		d.tight.Store(false)
@@ -122,6 +122,37 @@ func TestAnUploadThatHasStoppedGivesUpItsQuota(t *testing.T) {
 		}
 		w.Pass(time.Minute)
 		w.holds(h, w.save(h, large))
+	})
+}
+
+func TestOneUserHasALargerQuotaUntilItIsTakenBack(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		const usual, larger = large / 2 * chunkSize, 2 * large * chunkSize
+		h, other := w.Hubs[0], newWorld(t, w.Org, "bob")
+		w.Check(w.Admin.Operator.SetDepotSize(t.Context(), usual))
+		ada, bob := w.call(h, w.a), other.call(h, other.a)
+		told := func(want, rest int64) {
+			t.Helper()
+			w.Pass(5 * time.Second)
+			if got, others := ada.Quota.Load(), bob.Quota.Load(); got != want || others != rest {
+				t.Fatalf("the quotas are %d and %d, want %d and %d", got, others, want, rest)
+			}
+		}
+		must.Get(w.Admin.Staff.SetQuota(t.Context(), "ADA", larger))
+		told(larger, usual)
+		s := w.save(h, large)
+		if _, err := other.try(h, large); !refused(err, parcel.Full) {
+			t.Fatalf("another user gets %v", err)
+		}
+		w.Check(w.Admin.Operator.SetDepotSize(t.Context(), 0))
+		told(0, 0)
+		w.Check(w.Admin.Operator.SetDepotSize(t.Context(), usual))
+		told(larger, usual)
+		must.Get(w.Admin.Staff.SetQuota(t.Context(), "ada", 0))
+		told(usual, usual)
+		for _, h := range w.Hubs {
+			w.holds(h, s)
+		}
 	})
 }
 

@@ -58,12 +58,13 @@ func (h depotHost) HasTold(key org.Key) bool {
 	return l != nil && l.depotAsked.Load() == ro
 }
 
-func (h depotHost) Quota() int64 {
+func (h depotHost) Quota(log *circle.Log) int64 {
 	if h.personal != nil {
 		return personalQuota
+	} else if cert := log.Enrolment(); cert != nil {
+		return h.register.Quota(cert.Name)
 	}
-	size, _ := h.register.DepotSize()
-	return size
+	return h.register.Quota("")
 }
 
 func (h depotHost) Reaches(key org.Key) bool {
@@ -110,12 +111,12 @@ func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
 func (h depotHost) follow(ctx context.Context) {
 	var ro *roster
 	silent := map[org.Key]bool{}
-	quota, met := h.Quota(), map[*peerLink]*wire.Caller{}
+	quotas, met := h.register.QuotaChanges(), map[*peerLink]*wire.Caller{}
 	for pace.Sleep(ctx, lookEvery) {
 		changed := false
-		if latest := h.peers.roster.Load(); latest != ro || quota != h.Quota() {
+		if latest := h.peers.roster.Load(); latest != ro || quotas != h.register.QuotaChanges() {
 			changed = ro != nil && latest != ro
-			ro, quota = latest, h.Quota()
+			ro, quotas = latest, h.register.QuotaChanges()
 			clear(met)
 			h.depot.Regroup()
 		}

@@ -366,7 +366,7 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 	case *wire.Request:
 		d.conn.Write(call, answer(&wire.Done{}, s.request(ctx, d, m.Draft)))
 	case *wire.Report:
-		m.Condition.Ignored, m.Condition.Deposited = m.Ignored, m.Deposited
+		m.Condition.Ignored, m.Condition.Deposited, m.Condition.Risk = m.Ignored, m.Deposited, m.Risk
 		if d.noteCondition(&m.Condition, dossier.Serial(m.Serial)); call != 0 {
 			d.conn.Write(call, &wire.Done{})
 		}

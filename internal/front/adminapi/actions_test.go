@@ -47,6 +47,15 @@ func TestEveryRouteIsAsDescribed(t *testing.T) {
 		}
 		w.call("helpdesk", "GET /v1/evictions/preview?serial=PF3K1").is(200, "2 files")
 		w.call("helpdesk", "GET /v1/offboardings/preview?user=bob").is(200, `"needs_approval":true`)
+		w.call("helpdesk", `POST /v1/quotas {"user":"ann","size":"50GB"}`).is(403)
+		w.call("admin", `POST /v1/quotas {"user":"ann","size":"0,5TB"}`).is(400, "not a size")
+		w.call("admin", `POST /v1/quotas {"user":"ann","size":"1GB"}`).is(409, "must be larger")
+		w.call("admin", `POST /v1/quotas {"user":"nobody","size":"50GB"}`).is(404)
+		w.call("auditor", "GET /v1/quotas").is(200, `"items":[]`)
+		w.call("admin", `POST /v1/quotas {"user":"ANN","size":"50GB"}`).is(200, "ann may hold 50")
+		w.call("auditor", "GET /v1/quotas").is(200, `"user":"ann","bytes":50000000000`)
+		w.call("auditor", "GET /v1/quotas?user=bob").is(200, `"bytes":10000000000`)
+		w.call("auditor", "GET /v1/members?at_risk=true").is(200, `"total":1`)
 		w.has(0, 0)
 		ann[0].Stop()
 		w.call("helpdesk", `POST /v1/evictions {"serial":"PF3K1"}`).is(200, `"by":"admin helpdesk"`, "2 files")
@@ -76,7 +85,7 @@ func TestEveryRouteIsAsDescribed(t *testing.T) {
 		w.call("admin", "POST "+request+"/approve").is(200)
 		w.has(2, 2)
 		w.Pass(time.Minute)
-		w.call("auditor", "GET /v1/events?limit=500").is(200, "helpdesk")
+		w.call("auditor", "GET /v1/events?limit=500").is(200, "helpdesk", "user.quota")
 		w.call("auditor", "GET /v1/metrics").is(200, "lockbox_")
 
 		for path, item := range w.doc.Paths.Map() {

@@ -175,6 +175,20 @@ func (c *call) approvePhrase() (*result, error) {
 	return result{Message: fmt.Sprintf("Approved the new phrase that %s chose on %s (%.16s).", r.User, r.Device, r.DeviceID), final: true}.given(err)
 }
 
+func (c *call) setQuota() (*result, error) {
+	size, err := text.ParseBytes(c.in["size"])
+	if err != nil {
+		return nil, badRequest("%v", err)
+	}
+	a, err := c.signer()
+	if err != nil {
+		return nil, err
+	}
+	defer c.bySubject.wait(dossier.Fold(c.in["user"]))()
+	q, err := a.Staff.SetQuota(c.ctx, c.in["user"], size)
+	return result{Message: q.String()}.given(err)
+}
+
 // answerable returns the request in the path, if the caller may give it some answer.
 func (c *call) answerable(answer org.NoticeKind) (a *admin.Admin, r admin.Approval, err error) {
 	if a, err = c.signer(); err != nil {

@@ -66,7 +66,8 @@ type members struct {
 }
 
 func (c *call) members() (any, error) {
-	s := &admin.Selection{From: c.in.number("from"), Sieve: dossier.Sieve{Unsynced: c.in["unsynced"] != ""}}
+	byAge := c.in["at_risk"] != ""
+	s := &admin.Selection{From: c.in.number("from"), Sieve: dossier.Sieve{Unsynced: byAge || c.in["unsynced"] != "", ByAge: byAge}}
 	if version, ok := c.in["version"]; ok {
 		s.Sieve.Version = &version
 	}
@@ -98,6 +99,8 @@ func (c *call) enrolments() (any, error) {
 	}
 	return listOf(c.own.Staff.Enrolments(c.ctx, c.in["user"]))
 }
+
+func (c *call) quotas() (any, error) { return listOf(c.own.Staff.Quotas(c.ctx, c.in["user"])) }
 
 func (c *call) admins() (any, error) { return listOf(c.own.Colleagues.Admins(c.ctx)) }
 

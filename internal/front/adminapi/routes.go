@@ -33,6 +33,7 @@ func routes() []route {
 		about: "Page through the fleet's members, by user. Serial numbers are left out.",
 		params: []param{
 			{name: "unsynced", about: "Only those that have reported unsynced files that are not in the depot.", oneOf: []string{"true"}},
+			{name: "at_risk", about: "The same, with the circles that have the oldest such work first.", oneOf: []string{"true"}},
 			{name: "not_seen_days", about: "Only those that no hub has heard from for so long.", max: 3650},
 			{name: "version", about: "Only those that run this version."},
 			{name: "from", about: "How many to pass over.", max: 1 << 30}, limit,
@@ -74,6 +75,13 @@ func routes() []route {
 		id: "approvePhrase", method: post, path: "/v1/phrase-approvals", need: Admin, act: (*call).approvePhrase,
 		about:  "Co-sign a request for a new owner phrase. Make sure who is asking, since a thief can ask too.",
 		params: []param{user.needed(), {name: "code", about: "The eight digits that their device showed.", required: true}, device},
+	}, {
+		id: "listQuotas", method: get, path: "/v1/quotas", need: Auditor, read: (*call).quotas, answer: list[admin.Quota]{},
+		about: "Show how much each circle of a user may hold in the depots or, with no user, list the quotas that admins have given.", params: []param{user},
+	}, {
+		id: "setQuota", method: post, path: "/v1/quotas", need: Admin, act: (*call).setQuota,
+		about:  "Give a user a larger quota than every circle has.",
+		params: []param{user.needed(), {name: "size", about: "Such as 50GB, or 0 to take it back.", required: true}},
 	}, {
 		id: "listRequests", method: get, path: "/v1/requests", need: Auditor, read: (*call).requests, answer: list[admin.Approval]{},
 		about: "List the last week's requests for a second admin. The state is waiting, approved or refused.",

@@ -12,12 +12,12 @@ import (
 
 // The states of the depot, as a device that has hubs sees it.
 const (
-	DepotReady       = "ready"
-	DepotUnreachable = "unreachable"
-	DepotFull        = "full"
-	DepotPaused      = "paused"
-	DepotOff         = "off"
-	DepotRefusing    = "refusing"
+	DepotReady       = device.DepotReady
+	DepotUnreachable = device.DepotUnreachable
+	DepotFull        = device.DepotFull
+	DepotPaused      = device.DepotPaused
+	DepotOff         = device.DepotOff
+	DepotRefusing    = device.DepotRefusing
 )
 
 // LeftWork counts the changes that a removed device deposited, and that nobody has taken.
@@ -25,25 +25,6 @@ type LeftWork struct {
 	Device  string `json:"device"`
 	Name    string `json:"name"`
 	Changes int    `json:"changes"`
-}
-
-// depotState is empty for a device that has no use for a depot.
-func depotState(s device.Status) string {
-	switch depot := s.Depot; {
-	case !depot.Expected || len(s.Log.Members()) < 2:
-		return ""
-	case s.Paused:
-		return DepotPaused
-	case errors.Is(depot.Refusal, replica.ErrDepotOff):
-		return DepotOff
-	case errors.Is(depot.Refusal, replica.ErrDepotFull):
-		return DepotFull
-	case depot.Open == 0:
-		return DepotUnreachable
-	case depot.Refusal != nil:
-		return DepotRefusing
-	}
-	return DepotReady
 }
 
 // OnlyHere counts the files that no other member has, nor a depot.
@@ -64,7 +45,7 @@ func (s Status) LeftBy(id string) int {
 }
 
 func (s *Status) addDepot(known device.Status) {
-	s.Deposited, s.DepositedChanges, s.Depot = known.Deposited, known.DepositedChanges, depotState(known)
+	s.Deposited, s.DepositedChanges, s.Depot = known.Deposited, known.DepositedChanges, known.DepotState()
 	for _, left := range known.Left {
 		s.Left = append(s.Left, LeftWork{left.Device.String(), nameOf(left.Device, known.Log), left.Changes})
 	}
@@ -118,9 +99,9 @@ func leftByLeaver(r *replica.Replica) error {
 func uncollected(d *device.Device, consequence string) []string {
 	if s := d.Status(); s.Depot.Partial && s.PeersOnline < len(s.Log.Members())-1 {
 		return []string{"The depot cannot give all that the others may have left there just now, so this device may lack some. " + consequence}
-	} else if depotState(s) == DepotPaused {
+	} else if s.DepotState() == DepotPaused {
 		return []string{"This device is paused, so it may lack what the others have left in the depot. " + consequence}
-	} else if depotState(s) != DepotUnreachable {
+	} else if s.DepotState() != DepotUnreachable {
 		return []string{}
 	}
 	return []string{"No depot answers, so this device may lack what the others have left there. " + consequence}

@@ -37,6 +37,7 @@ type adminCmd struct {
 	Console       adminConsoleCmd   `cmd:"" help:"Serve the helpdesk's web page."`
 
 	Policy        adminPolicyCmd        `cmd:"" help:"Show or set what devices need in order to unlock, and the size of the depots."`
+	Quota         adminQuotaCmd         `cmd:"" help:"Show or set one user's larger quota at the depots."`
 	Locks         adminLocksCmd         `cmd:"" help:"Say whether a user's devices have been unlocked since one was lost."`
 	Release       adminReleaseCmd       `cmd:"" help:"Let a device that was evicted by mistake unlock once."`
 	RestoreShares adminRestoreSharesCmd `cmd:"" help:"Give the hubs the unlock shares that they lack."`

@@ -35,6 +35,7 @@ type adminDevicesCmd struct {
 	User     string   `arg:"" optional:"" help:"Only this user's."`
 	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
 	Unsynced bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
+	AtRisk   bool     `help:"Only members with files that are neither synced nor deposited, the oldest first."`
 	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
 	Outdated bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
 }
@@ -48,12 +49,16 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		bounds := a.Operator.KnownBounds()
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
 			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.HasUnsynced() || c.Unsealed && !d.Exposed() ||
-				c.Outdated && !d.Below(bounds)
+				c.Outdated && !d.Below(bounds) || c.AtRisk && !d.AtRisk()
 		})
-		if c.Unsynced {
+		if c.Unsynced || c.AtRisk {
 			e.notef("%s", admin.Uncounted)
 		}
 		header := []string{"USER", "DEVICE", "ID", "STATE", "LAST CONTACT", "SPONSOR", "CIRCLE", "VERSION", "SYSTEM", "UNSYNCED"}
+		if c.AtRisk {
+			admin.SortByRisk(devices)
+			header = append(header, "OLDEST", "SIZE", "DEPOT")
+		}
 		policy := a.Locking.HasPolicy()
 		if policy {
 			header = append(header, "DISK")
@@ -64,13 +69,6 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		}
 		return e.listing(devices, err, header, func() (rows [][]string) {
 			for _, d := range devices {
-				unsynced := "?"
-				if d.Unsynced != nil {
-					unsynced = fmt.Sprint(*d.Unsynced)
-				}
-				if d.Deposited != nil && *d.Deposited > 0 {
-					unsynced += fmt.Sprintf(" (%d deposited)", *d.Deposited)
-				}
 				if !d.Asked.IsZero() {
 					d.Reason = "asks for a new phrase"
 				} else if d.TooOld() {
@@ -78,7 +76,10 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				}
 				row := []string{
 					d.User, d.Name, d.ID[:16], d.State, hubContact(d.Online, d.LastContact), d.SponsorName, d.Circle[:8],
-					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsynced,
+					cmp.Or(d.Version, "?"), cmp.Or(d.System, "?"), unsyncedCell(d),
+				}
+				if c.AtRisk {
+					row = append(row, riskCells(d)...)
 				}
 				if policy {
 					row = append(row, d.SealLabel())
@@ -91,6 +92,22 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 			return rows
 		})
 	})
+}
+
+func unsyncedCell(d admin.Device) string {
+	if d.Unsynced == nil {
+		return "?"
+	} else if d.InDepot() > 0 {
+		return fmt.Sprintf("%d (+%d deposited)", d.OnlyCopies(), d.InDepot())
+	}
+	return fmt.Sprint(d.OnlyCopies())
+}
+
+func riskCells(d admin.Device) []string {
+	if d.AtRiskSince.IsZero() {
+		return []string{"?", "?", "?"}
+	}
+	return []string{text.Ago(d.AtRiskSince, time.Now()), text.Bytes(d.AtRiskBytes), cmp.Or(d.Depot, "unused")}
 }
 
 func hubContact(online bool, last time.Time) string {

@@ -46,6 +46,7 @@ func Console(a *admin.Admin) http.Handler {
 	s.form("/evict", c.preview, c.evict)
 	s.form("/offboard", c.leaver, c.offboard)
 	s.form("/phrase", c.request, c.approve)
+	s.form("/quota", c.quota, c.setQuota)
 	s.page("/unlocked", c.unlocked)
 	s.page("/devices", c.devices)
 	s.page("/staff", c.staff)

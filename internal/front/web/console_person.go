@@ -81,6 +81,7 @@ func (c console) person(r *http.Request) (page, error) {
 		Latest, Other []labelled
 		Locks         map[string]admin.Lock // by device
 		Undone        []admin.Approval
+		Quota         admin.Quota
 		Offboarded    bool
 		Unfinished    bool // some device has no accepted eviction
 	}{User: query.Get("user"), Locks: map[string]admin.Lock{}}
@@ -122,7 +123,7 @@ func (c console) person(r *http.Request) (page, error) {
 		}
 	}
 	unlisted := listing.Wait()
-	data.Undone = undone
+	data.Undone, data.Quota = undone, c.admin.Staff.KnownQuota(data.User)
 	return page{Template: "person", Live: true, Data: data, Problem: cmp.Or(cmp.Or(data.partial, partial).Err(), unlisted)}, err
 }
 

@@ -110,7 +110,7 @@ func (c console) devices(r *http.Request) (page, error) {
 	shown := func(param string, s *admin.Selection) window[admin.Device] {
 		return windowAt(r, param, s.Devices, s.From, s.Total)
 	}
-	atRisk, unseen := choose("risk", dossier.Sieve{Unsynced: true}), choose("unseen", dossier.Sieve{UnseenSince: new(time.Now().Add(-time.Duration(days) * 24 * time.Hour).Unix())})
+	atRisk, unseen := choose("risk", dossier.Sieve{Unsynced: true, ByAge: true}), choose("unseen", dossier.Sieve{UnseenSince: new(time.Now().Add(-time.Duration(days) * 24 * time.Hour).Unix())})
 	chosen, selections := choose("chosen", dossier.Sieve{Version: new(query.Get("version"))}), []*admin.Selection{atRisk, unseen}
 	if query.Has("version") && utf8.ValidString(query.Get("version")) {
 		selections = append(selections, chosen)

@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"testing"
 
+	"lockbox/internal/fleet/admin"
 	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
@@ -34,6 +35,29 @@ func TestConsoleApprovesAPhraseOnlyWithItsCode(t *testing.T) {
 	devices[1].Invite()
 }
 
+func TestConsoleSetsAUsersQuota(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company := w.Org(1)
+	company.Circle(hostile, "laptop")
+	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
+	b.fill("Any part", "img")
+	b.sees(hostile)
+	b.press(hostile)
+	b.sees("like any other")
+	b.press("Change their quota")
+	b.inspect("quota")
+	for _, step := range [][2]string{{"lots", "is not a size"}, {"5GB", "must be larger"}, {"50GB", "by leave of"}} {
+		b.fill("Their own quota", step[0])
+		b.press("Set the quota")
+		b.sees(step[1])
+	}
+	var quota admin.Quota
+	if company.Admin.JSON(&quota, "admin", "quota", hostile); quota.Bytes != 50e9 {
+		t.Errorf("the quota is %+v", quota)
+	}
+}
+
 func TestConsoleShowsRisksAndOffboards(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
@@ -48,7 +72,7 @@ func TestConsoleShowsRisksAndOffboards(t *testing.T) {
 	b.fill("Any part", "img")
 	b.sees(hostile)
 	b.press(hostile)
-	b.sees(runtime.GOOS+"/"+runtime.GOARCH, "unsynced files: 1")
+	b.sees(runtime.GOOS+"/"+runtime.GOARCH, "unsynced files: 1 (9 B, the oldest saved", "depot: off")
 	b.inspect("person")
 	b.press("Fleet")
 	b.press("Devices")

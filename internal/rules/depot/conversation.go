@@ -295,8 +295,9 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		c.listed, c.seq = true, b.seq
 	}
 	l.Cursor = b.cursor(c.seq)
-	if c.Before5 { // It takes all that has no receipt for room that it cannot have.
-		l.Used = max(0, l.Used-b.unsigned)
+	if c.Before5 {
+		// It takes all that has no receipt for room that it cannot have, and tries another keeper only if it is refused within the quota.
+		l.Used, l.Quota = max(0, l.Used-b.unsigned), max(l.Quota, b.Elsewhere)
 	} else if !c.keeper && !l.More {
 		l.Rooms = b.rooms(c.device)
 	}

@@ -42,6 +42,7 @@ func (b *Book) rooms(device circle.DeviceID) *parcel.Rooms {
 		return max(0, limit-in.sum(func(s standing) bool { return !s.loose && !b.callers.givesWay(s, at) }))
 	}
 	rooms := &parcel.Rooms{Own: offer(own, sealed), OwnYielding: offer(own, yielding), Sealed: offer(b.shared, sealed), Yielding: offer(b.shared, yielding)}
+	rooms.Cramped = b.Elsewhere > 0
 	for _, m := range b.log.Members() {
 		if at := b.callers.called(m.ID); m.ID != device && len(rooms.For) < parcel.MaxRecipients {
 			rooms.For = append(rooms.For, parcel.CopyRoom{Device: m.ID, Bytes: offer(b.shared, at), Own: offer(own, at), Called: int64(at)})

@@ -57,6 +57,8 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 		add("policy.set", Event{Detail: fmt.Sprint("fleet: ", n.Bounds)})
 	case org.Sized:
 		add("policy.set", Event{Detail: fmt.Sprintf("depot: %d bytes", n.DepotSize)})
+	case org.Allotted:
+		add("user.quota", Event{User: n.User, Detail: fmt.Sprintf("depot: %d bytes", n.DepotSize)})
 	case org.Released:
 		add("device.release", Event{User: n.User, Key: n.Keys[0][:]})
 	case org.Renewed:

@@ -194,6 +194,8 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return signed && n.List != nil && n.Bounds != nil && n.Bounds.Check() == nil
 	case Sized:
 		return signed && n.List != nil && n.DepotSize >= 0
+	case Allotted:
+		return signed && byAdmin && CheckName(n.User) == nil && n.DepotSize >= 0 && n.DepotSize <= 1<<62
 	case Relisted, Ruled:
 		return signed && n.List != nil
 	case Enrolled, Named:

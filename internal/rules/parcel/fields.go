@@ -59,13 +59,17 @@ func (f *Listing) readMarks(r *compact.Reader) {
 
 func appendRooms(b []byte, r *Rooms) []byte {
 	b = appendSize(appendSize(appendSize(appendSize(b, r.Own), r.OwnYielding), r.Sealed), r.Yielding)
+	b = compact.AppendFlags(b, r.Cramped)
 	return compact.AppendList(b, r.For, func(b []byte, c CopyRoom) []byte {
 		return binary.AppendVarint(appendSize(appendSize(appendID(b, c.Device), c.Bytes), c.Own), c.Called)
 	})
 }
 
 func readRooms(r *compact.Reader) *Rooms {
-	return &Rooms{readSize(r), readSize(r), readSize(r), readSize(r), readUpTo(r, MaxRecipients, func(r *compact.Reader) CopyRoom {
+	rooms := &Rooms{Own: readSize(r), OwnYielding: readSize(r), Sealed: readSize(r), Yielding: readSize(r)}
+	r.Flags(&rooms.Cramped)
+	rooms.For = readUpTo(r, MaxRecipients, func(r *compact.Reader) CopyRoom {
 		return CopyRoom{readID[circle.DeviceID](r), readSize(r), readSize(r), r.Varint()}
-	})}
+	})
+	return rooms
 }

@@ -99,6 +99,8 @@ type Rooms struct {
 	Sealed, Yielding int64
 	// For has each other member.
 	For []CopyRoom
+	// Cramped says that the disk sets these, and not the quota, so another keeper may have more room.
+	Cramped bool
 }
 
 // A CopyRoom is the room for copies that wait for one member.

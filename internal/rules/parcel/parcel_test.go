@@ -117,7 +117,7 @@ func examples() []parcel.Frame {
 	release, ids := parcel.NewRelease(a.Key, s.ID, parcel.Stored), []parcel.ID{s.ID}
 	entry := parcel.Entry{ID: s.ID, Depositor: a.ID, Time: 5, Size: 6, Left: true, Base: true, Slips: []circle.DeviceID{a.ID}, Receipts: []parcel.Receipt{release.Receipt}}
 	marked := parcel.Entry{Marks: parcel.Marks{Own: true, Has: []circle.DeviceID{{1}, {2}}, KeptFor: []circle.DeviceID{{3}}}}
-	rooms := &parcel.Rooms{Own: 1, OwnYielding: 2, Sealed: 3, Yielding: 4, For: []parcel.CopyRoom{{Device: a.ID, Bytes: 5, Own: 6, Called: 7}}}
+	rooms := &parcel.Rooms{Own: 1, OwnYielding: 2, Sealed: 3, Yielding: 4, Cramped: true, For: []parcel.CopyRoom{{Device: a.ID, Bytes: 5, Own: 6, Called: 7}}}
 	return []parcel.Frame{
 		&parcel.Hello{Epoch: circle.Epoch{1}, Bulk: true, Cursor: parcel.Cursor{Run: 1, Seq: 2}},
 		&parcel.Listing{More: true, Quota: 3, Used: 4, Entries: []parcel.Entry{entry}},

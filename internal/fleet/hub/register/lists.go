@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 
-	"lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 )
 
@@ -20,7 +19,6 @@ type lists struct {
 	unreached map[org.Key]bool // those of them that did not answer when they were removed
 	changes   []*org.Notice    // of kind Relisted, by serial
 	policy    *org.Notice      // the last of kind Ruled
-	sized     *org.Notice      // and of kind Sized
 	bounded   *org.Notice      // and of kind Bounded
 	ruled     int64            // the time of the first of kind Ruled
 	vouched   []*org.Notice    // all of that kind
@@ -52,9 +50,6 @@ func (l *lists) add(n *org.Notice) {
 	}
 	if n.Kind == org.Ruled && (l.policy == nil || Compare(n, l.policy) > 0) {
 		l.policy = n
-	}
-	if n.Kind == org.Sized && (l.sized == nil || Compare(n, l.sized) > 0) {
-		l.sized = n
 	}
 	if n.Kind == org.Bounded && (l.bounded == nil || Compare(n, l.bounded) > 0) {
 		l.bounded = n
@@ -121,16 +116,6 @@ func (r *Register) Bounded() *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.lists.bounded
-}
-
-// DepotSize returns the bytes that each circle may hold at a depot, and when that was set, or 0.
-func (r *Register) DepotSize() (size, since int64) {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	if n := r.lists.sized; n != nil {
-		return n.DepotSize, n.Time
-	}
-	return depot.DefaultQuota, 0
 }
 
 // Admins returns every certificate that is known, revoked or not, by name.

@@ -51,10 +51,11 @@ type contents struct {
 	sum     org.NoticeID
 	lists   lists
 	roll    roll
+	quotas  quotas
 }
 
 func newContents() contents {
-	return contents{notices: map[org.NoticeID]held{}, lists: newLists(), roll: newRoll()}
+	return contents{notices: map[org.NoticeID]held{}, lists: newLists(), roll: newRoll(), quotas: quotas{allotted: map[string]*org.Notice{}}}
 }
 
 // Open reads the register in a home, and makes one if there is none.
@@ -136,6 +137,7 @@ func (r *Register) add(n *org.Notice, heard int64) (news bool) {
 	}
 	r.notices[n.ID], r.ids = held{n, heard}, nil
 	r.lists.add(n)
+	r.quotas.add(n)
 	r.roll.add(n, heard)
 	pace.Poke(r.changed)
 	return true

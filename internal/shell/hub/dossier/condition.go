@@ -1,6 +1,7 @@
 package dossier
 
 import (
+	"cmp"
 	"errors"
 	"reflect"
 
@@ -26,7 +27,28 @@ type Condition struct {
 	// Deposited counts those of Unsynced that a depot has, and is encoded likewise. Devices of 0.3.1 and
 	// earlier do not give it, and hubs of those releases drop it.
 	Deposited *uint32 `cbor:"-"`
+	// Risk describes the rest of Unsynced, if there is any. The same holds for it.
+	Risk *Risk `cbor:"-"`
 }
+
+// A Risk is the work that is neither synced nor deposited.
+type Risk struct {
+	_     struct{} `cbor:",toarray"`
+	Since int64    // when the oldest was saved, in Unix seconds by the device's clock
+	Bytes int64    // that have yet to leave it
+	Depot string   // its state, as `lockbox status` gives it
+}
+
+// AtRiskSince returns zero if nothing is at risk, or the device has not said since when. The condition may be nil.
+func (c *Condition) AtRiskSince() int64 {
+	if c.OnlyCopies() == 0 || c.Risk == nil {
+		return 0
+	}
+	return max(c.Risk.Since, 1)
+}
+
+// OldestFirst orders the results of AtRiskSince.
+func OldestFirst(a, b int64) int { return cmp.Compare(uint64(a-1), uint64(b-1)) }
 
 // OnlyCopies counts the files that are not known to be anywhere else. The condition may be nil.
 func (c *Condition) OnlyCopies() uint32 {
@@ -40,11 +62,19 @@ func (c *Condition) OnlyCopies() uint32 {
 
 // Valid reports whether the texts are short and fit to print.
 func (c *Condition) Valid() bool {
+	if r := c.Risk; r != nil && r.Depot != "" && (len(r.Depot) > maxConditionText || org.CheckName(r.Depot) != nil) {
+		return false
+	}
 	return max(len(c.Version), len(c.System)) <= maxConditionText && org.CheckName(c.Version) == nil && org.CheckName(c.System) == nil
 }
 
 // Same reports whether two conditions, which may be nil, differ only in their stamps.
 func (c *Condition) Same(other *Condition) bool {
+	return c.SameCounts(other) && (c == nil || reflect.DeepEqual(c.Risk, other.Risk))
+}
+
+// SameCounts is Same apart from the risk, which changes all through an upload.
+func (c *Condition) SameCounts(other *Condition) bool {
 	return c == other || c != nil && other != nil && c.Version == other.Version && c.System == other.System &&
 		c.Unsynced == other.Unsynced && c.Ignored == other.Ignored && reflect.DeepEqual(c.Deposited, other.Deposited)
 }
@@ -62,18 +92,19 @@ type Contact struct {
 }
 
 // MarshalCBOR writes an array, which has a third element only if there is a condition, and a
-// fourth to sixth only as far as that has ignored files, claims and a count of deposits.
+// fourth to seventh only as far as that has ignored files, claims, a count of deposits and a risk.
 func (c Contact) MarshalCBOR() ([]byte, error) {
 	if c.Condition == nil {
 		return cbor.Marshal([]any{c.Device, c.Time})
-	} else if c.Condition.Deposited != nil {
-		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored, c.Condition.Claims, c.Condition.Deposited})
-	} else if len(c.Condition.Claims) > 0 {
-		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored, c.Condition.Claims})
-	} else if c.Condition.Ignored > 0 {
-		return cbor.Marshal([]any{c.Device, c.Time, c.Condition, c.Condition.Ignored})
 	}
-	return cbor.Marshal([]any{c.Device, c.Time, c.Condition})
+	is := c.Condition
+	fields, given := []any{c.Device, c.Time, is, is.Ignored, is.Claims, is.Deposited, is.Risk}, 3
+	for i, has := range []bool{is.Ignored > 0, len(is.Claims) > 0, is.Deposited != nil, is.Risk != nil} {
+		if has {
+			given = 4 + i
+		}
+	}
+	return cbor.Marshal(fields[:given])
 }
 
 // UnmarshalCBOR reverses MarshalCBOR.
@@ -87,7 +118,7 @@ func (c *Contact) UnmarshalCBOR(data []byte) error {
 		err = errors.Join(err, cbor.Unmarshal(fields[i], into))
 	}
 	if c.Condition != nil {
-		for i, into := range []any{&c.Condition.Ignored, &c.Condition.Claims, &c.Condition.Deposited}[:min(max(len(fields)-3, 0), 3)] {
+		for i, into := range []any{&c.Condition.Ignored, &c.Condition.Claims, &c.Condition.Deposited, &c.Condition.Risk}[:min(max(len(fields)-3, 0), 4)] {
 			err = errors.Join(err, cbor.Unmarshal(fields[3+i], into))
 		}
 	}

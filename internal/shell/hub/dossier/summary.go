@@ -62,6 +62,8 @@ type Sieve struct {
 	Version     *string  // empty for those that have given none
 	Unsynced    bool     // it has files that are in no depot either
 	UnseenSince *int64   // Unix seconds
+	// ByAge chooses nothing, but puts the circles with the oldest work at risk first. It travels beside the sieve.
+	ByAge bool `cbor:"-"`
 }
 
 // Passes reports whether the sieve chooses a device.

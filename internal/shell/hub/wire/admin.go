@@ -175,21 +175,25 @@ type Listings struct {
 	// Deposited has that count of each condition with unsynced files, which a listing's own form lacks.
 	// Admins before version 5 cannot read it.
 	Deposited map[circle.DeviceID]uint32
+	Risks     map[circle.DeviceID]*dossier.Risk // likewise
 }
 
-// AddDeposited fills in that field.
+// AddDeposited fills in those fields.
 func (m *Listings) AddDeposited() {
-	m.Deposited = map[circle.DeviceID]uint32{}
+	m.Deposited, m.Risks = map[circle.DeviceID]uint32{}, map[circle.DeviceID]*dossier.Risk{}
 	for _, l := range m.Circles {
 		for _, d := range l.Devices {
 			if c := d.Condition; c != nil && c.Unsynced > 0 && c.Deposited != nil {
 				m.Deposited[d.ID] = *c.Deposited
 			}
+			if d.Condition.AtRiskSince() != 0 {
+				m.Risks[d.ID] = d.Condition.Risk
+			}
 		}
 	}
 }
 
-// MarshalCBOR leaves out the last field if it is nil.
+// MarshalCBOR leaves out the last fields if they are nil.
 func (m Listings) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
 
 // UnmarshalCBOR reverses MarshalCBOR, and puts each count back in its condition.
@@ -198,7 +202,7 @@ func (m *Listings) UnmarshalCBOR(data []byte) error {
 	for _, l := range m.Circles {
 		for _, d := range l.Devices {
 			if n, ok := m.Deposited[d.ID]; ok && d.Condition != nil {
-				d.Condition.Deposited = &n
+				d.Condition.Deposited, d.Condition.Risk = &n, m.Risks[d.ID]
 			}
 		}
 	}

@@ -154,9 +154,10 @@ type Answer struct {
 // Report gives a device's condition, at first and when it has changed. If it is a call, Done answers it.
 type Report struct {
 	Condition dossier.Condition
-	Ignored   uint32  // the Condition's, and zero for a hub of version 2
-	Serial    string  // the machine's, and empty for a hub before version 4
-	Deposited *uint32 // the Condition's
+	Ignored   uint32        // the Condition's, and zero for a hub of version 2
+	Serial    string        // the machine's, and empty for a hub before version 4
+	Deposited *uint32       // the Condition's
+	Risk      *dossier.Risk // likewise
 }
 
 // MarshalCBOR leaves out the last fields if they are empty.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
@@ -79,12 +80,34 @@ type Itemise struct {
 // Count asks for the totals of the circles that are not set apart, and whose first keeper this hub is
 // if the absent ones are passed over.
 type Count struct {
-	_      struct{} `cbor:",toarray"`
 	Apart  Apart
 	Absent []uint8 // places in the list
 	// With Sieves the answer has Versions and Sifted. Without, it has Names and Alone.
 	Sieves []dossier.Sieve
 	First  []uint32 // how many circles to name for each sieve
+	// ByAge has the places of the sieves with that set. Hubs before version 5 cannot read it.
+	ByAge []int
+}
+
+// AddByAge fills in that field.
+func (m *Count) AddByAge() {
+	for i, sieve := range m.Sieves {
+		if sieve.ByAge {
+			m.ByAge = append(m.ByAge, i)
+		}
+	}
+}
+
+// MarshalCBOR leaves out the last field if it is nil.
+func (m Count) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 4) }
+
+// UnmarshalCBOR reverses MarshalCBOR, and marks those sieves.
+func (m *Count) UnmarshalCBOR(data []byte) error {
+	err := tuple.Unmarshal(data, m, 4)
+	for i := range m.Sieves {
+		m.Sieves[i].ByAge = slices.Contains(m.ByAge, i)
+	}
+	return err
 }
 
 // Counts answers Count.
@@ -121,8 +144,12 @@ func (c *Counts) Add(l dossier.Listing, name uint64, joined int64, sieves []doss
 	for i, sieve := range sieves {
 		catch := Catch{User: l.User, Circle: l.Circle}
 		for _, d := range l.Devices {
-			if sieve.Passes(d) {
-				catch.Members++
+			if !sieve.Passes(d) {
+				continue
+			}
+			catch.Members++
+			if since := d.Condition.AtRiskSince(); sieve.ByAge && dossier.OldestFirst(since, catch.Since) < 0 {
+				catch.Since = since
 			}
 		}
 		if s := &c.Sifted[i]; catch.Members > 0 {
@@ -135,20 +162,26 @@ func (c *Counts) Add(l dossier.Listing, name uint64, joined int64, sieves []doss
 type Sifted struct {
 	_       struct{} `cbor:",toarray"`
 	Members int
-	First   []Catch // by user, and then circle
+	First   []Catch // in the order of Catch.Compare
 }
 
 // A Catch is how many of a circle's members pass a sieve.
 type Catch struct {
-	_       struct{} `cbor:",toarray"`
 	User    string
 	Circle  circle.ID
 	Members int
+	Since   int64 // for a sieve by age, of the oldest work at risk among them
 }
 
-// Compare gives the order of Sifted.First.
+// MarshalCBOR leaves out the last field if it is zero.
+func (c Catch) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&c, 3) }
+
+// UnmarshalCBOR reverses MarshalCBOR.
+func (c *Catch) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, c, 3) }
+
+// Compare orders by age, user and circle.
 func (c Catch) Compare(other Catch) int {
-	return cmp.Or(cmp.Compare(c.User, other.User), circle.Compare(c.Circle, other.Circle))
+	return cmp.Or(dossier.OldestFirst(c.Since, other.Since), cmp.Compare(c.User, other.User), circle.Compare(c.Circle, other.Circle))
 }
 
 // Names has the dossier.NamePrint of each of some circles' users, as integers of 8 bytes.
