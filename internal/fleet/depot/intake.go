@@ -2,42 +2,19 @@ package depot
 
 import (
 	"context"
-	"sync"
-	"time"
 
-	"lockbox/internal/fleet/depot/packs"
-	"lockbox/internal/rules/content"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
 )
 
-const (
-	// urgentShare is how much one talk may add to a commit, and so to every other circle's wait.
-	urgentShare = 2 << 20
-	// Chunks of the bulk lane are synced when they are this many bytes, or this old.
-	bulkBytes = 32 << 20
-	bulkAge   = 250 * time.Millisecond
-	// aheadStep is how much of them is worth a visit to the other keepers, before their parcel has come.
-	aheadStep = 4 << 20
-)
+// urgentShare is how much one talk may add to a commit, and so to every other circle's wait.
+const urgentShare = 2 << 20
 
-// intake is a talk's state for what it reads.
-//
-// What comes in the urgent lane enters the book at once, and is synced with the journal.
-// Chunks of the bulk lane enter it only once they are durable, so no commit waits for them.
+// intake is a talk's state for what it reads. What comes in the urgent lane enters the book at once, and is synced with the journal.
 type intake struct {
-	buf    []byte
-	urgent int // bytes put since the talk last waited for a commit
-
-	mu      sync.Mutex
-	pending []storedChunk
-	bytes   int
-	timer   *time.Timer
-}
-
-type storedChunk struct {
-	id    content.ChunkID
-	place rules.Place
+	buf     []byte
+	urgent  int // bytes put since the talk last waited for a commit
+	pending pending
 }
 
 // read returns the next frame, which is valid until the next call.
@@ -93,85 +70,25 @@ func (t *talk) put(data []byte) rules.Place {
 		return rules.Place{}
 	}
 	t.intake.urgent += len(data)
-	d := t.account.depot
-	return d.put(d.urgent, data, t.bulk)
+	return t.account.depot.put(data, t.bulk)
 }
 
-func (d *Depot) putUrgent(data []byte) rules.Place { return d.put(d.urgent, data, false) }
+func (d *Depot) putUrgent(data []byte) rules.Place { return d.put(data, false) }
 
 // room leaves the books what they need to record that all has been collected, and to take in the journal.
-func (d *Depot) room(bulk bool) bool { return d.packs.Room(d.owed.Load()+d.books.Unfiled(), bulk) }
+func (d *Depot) room(bulk bool) bool {
+	return d.packs.Room(d.owed.Load()+d.gathered.Load()+d.books.Unfiled(), bulk)
+}
 
-func (d *Depot) put(w *packs.Writer, data []byte, bulk bool) rules.Place {
-	if !d.room(bulk) || d.books.Stuck() {
+func (d *Depot) takes(bulk bool) bool { return d.room(bulk) && !d.books.Stuck() }
+
+func (d *Depot) put(data []byte, bulk bool) rules.Place {
+	if !d.takes(bulk) {
 		return rules.Place{}
 	}
-	place, err := w.Put(data)
+	place, err := d.urgent.Put(data)
 	if err != nil {
 		d.complain("write a pack", err)
 	}
 	return place
-}
-
-// storeAhead reports whether it has taken the chunk.
-func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
-	d, in := t.account.depot, &t.intake
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	var wanted, last bool
-	if _, err := t.account.use(secondHand, func(b *rules.Book) {
-		collector, ok := t.party.(*rules.Collector)
-		wanted, last = t.party.Wants(b, chunk, in.bytes), ok && collector.Awaited() <= len(in.pending)+1
-	}); err != nil || !wanted {
-		return false, err
-	}
-	place := d.put(d.bulk, chunk.Data, true)
-	if place == (rules.Place{}) {
-		return false, nil
-	}
-	d.bulk.Pace(place)
-	if in.pending, in.bytes = append(in.pending, storedChunk{chunk.ID, place}), in.bytes+len(chunk.Data); len(in.pending) == 1 {
-		in.timer = time.AfterFunc(bulkAge, func() {
-			if t.flush() != nil {
-				t.pipe.Close()
-			}
-		})
-	}
-	if last || in.bytes >= bulkBytes {
-		return true, t.flushLocked()
-	}
-	return true, nil
-}
-
-// flush makes the pending chunks durable, and enters them in the book.
-func (t *talk) flush() error {
-	t.intake.mu.Lock()
-	defer t.intake.mu.Unlock()
-	return t.flushLocked()
-}
-
-func (t *talk) flushLocked() error {
-	d, pending, size := t.account.depot, t.intake.pending, int64(t.intake.bytes)
-	if len(pending) == 0 {
-		return nil
-	}
-	t.intake.timer.Stop()
-	t.intake.pending, t.intake.bytes = nil, 0
-	err := d.bulk.Sync()
-	if err == nil {
-		_, err = t.account.use(secondHand, func(b *rules.Book) {
-			for _, c := range pending {
-				b.Enter(c.id, c.place)
-				t.party.Receive(b, rules.Input{Frame: &parcel.Chunk{ID: c.id}}, d.putUrgent)
-			}
-		})
-	}
-	if err != nil {
-		for _, c := range pending {
-			d.packs.Free(c.place)
-		}
-	} else if !t.withKeeper() && t.account.unpassed.Add(size) >= aheadStep {
-		d.passer.passAhead(t.account)
-	}
-	return err
 }

@@ -6,28 +6,44 @@ package depot
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
-	"sync"
+	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/fleet/depot/blob"
+	"lockbox/internal/fleet/depot/packs"
 	rules "lockbox/internal/rules/depot"
 )
 
-var errDamaged = errors.New("the bytes are not those that were stored")
-
 // fill reads the frames' bytes, and tells the book of those that are missing or are back.
 // It does not ask for the packs that are absent, and adds to those.
-func (a *account) fill(ctx context.Context, outs []rules.Output, s *scratch, absent map[uint64]bool) error {
-	changed, gone := map[rules.Place]bool{}, map[uint64]bool{}
-	for i, err := range a.depot.read(ctx, outs, s, absent) {
-		place := outs[i].Place
-		if errors.Is(err, blob.ErrLost) {
-			absent[place.Pack], gone[place.Pack] = true, true
-		} else if err != nil && !errors.Is(err, errDamaged) {
-			return err
+func (a *account) fill(ctx context.Context, outs []rules.Output, r *packs.Reader, s *scratch, absent map[uint64]bool) error {
+	reads := make([]packs.Read, len(outs))
+	var due []*packs.Read
+	s.data = s.data[:0]
+	for i, o := range outs {
+		reads[i] = packs.Read{Place: o.Place, Data: s.take(int(o.Place.Size))}
+		if absent[o.Place.Pack] {
+			reads[i].Err = blob.ErrLost
+		} else if o.Place != (rules.Place{}) {
+			due = append(due, &reads[i])
 		}
-		if place.Missed != (err != nil) {
-			changed[place] = true
+	}
+	r.Read(ctx, a.depot.packs, due)
+	changed, gone := map[rules.Place]bool{}, map[uint64]bool{}
+	for i, read := range reads {
+		switch {
+		case read.Place == rules.Place{}:
+		case read.Err == nil:
+			outs[i].Fill(read.Data)
+		case errors.Is(read.Err, blob.ErrLost):
+			absent[read.Place.Pack], gone[read.Place.Pack] = true, true
+		case !errors.Is(read.Err, packs.ErrDamaged):
+			return read.Err
+		}
+		if read.Place.Missed != (read.Err != nil) {
+			changed[read.Place] = true
 		}
 	}
 	if len(changed) == 0 {
@@ -36,31 +52,6 @@ func (a *account) fill(ctx context.Context, outs []rules.Output, s *scratch, abs
 		a.depot.losses.Store(true)
 	}
 	return a.mark(func(p rules.Place) bool { return gone[p.Pack] || p.Missed != changed[p] })
-}
-
-// read returns an error or nil for each frame. Bytes in the store come side by side, since each may cost a round trip.
-func (d *Depot) read(ctx context.Context, outs []rules.Output, s *scratch, absent map[uint64]bool) []error {
-	errs := make([]error, len(outs))
-	read := func(i int, data []byte) {
-		if errs[i] = d.packs.Read(ctx, outs[i].Place, data); errs[i] == nil && !outs[i].Fill(data) {
-			errs[i] = errDamaged
-		}
-	}
-	var reads sync.WaitGroup
-	s.data = s.data[:0]
-	for i, o := range outs {
-		switch data := s.take(int(o.Place.Size)); {
-		case o.Place == rules.Place{}:
-		case absent[o.Place.Pack]:
-			errs[i] = blob.ErrLost
-		case d.packs.AtHome(o.Place):
-			read(i, data)
-		default:
-			reads.Go(func() { read(i, data) })
-		}
-	}
-	reads.Wait()
-	return errs
 }
 
 // mark tells the book which bytes are missing, and asks the other keepers for them.
@@ -84,18 +75,24 @@ func (a *account) mark(missing func(rules.Place) bool) error {
 
 // seek reads some of the circle's places, as fill does.
 func (a *account) seek(ctx context.Context, wanted func(rules.Place) bool, absent map[uint64]bool) error {
+	return a.seekAt(ctx, math.Inf(1), wanted, absent)
+}
+
+// seekAt is seek at so many bytes a second.
+func (a *account) seekAt(ctx context.Context, rate float64, wanted func(rules.Place) bool, absent map[uint64]bool) error {
 	places, err := a.places(wanted)
 	if err != nil {
 		return err
 	}
 	var s scratch
+	var r packs.Reader
 	for step := range slices.Chunk(places, framesAtOnce) {
-		outs := make([]rules.Output, len(step))
+		outs, end := make([]rules.Output, len(step)), time.Now()
 		for i, place := range step {
-			outs[i].Place = place
+			outs[i].Place, end = place, end.Add(time.Duration(float64(place.Size)/rate*float64(time.Second)))
 		}
-		if err := errors.Join(a.fill(ctx, outs, &s, absent), ctx.Err()); err != nil {
-			return err
+		if err := a.fill(ctx, outs, &r, &s, absent); err != nil || !pace.Sleep(ctx, time.Until(end)) {
+			return errors.Join(err, ctx.Err())
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (p *passer) offer(a *account, delay time.Duration) {
 	o.Number = p.offers.Add(1)
 	s := scratches.Get().(*scratch)
 	defer scratches.Put(s)
-	notice, wait := p.depot.encodeOffer(p.ctx, o, outs, s), linger
+	notice, wait := p.depot.encodeOffer(o, outs, s), linger
 	if len(outs) > 1 {
 		wait = 0
 	}
@@ -99,10 +99,15 @@ func (p *passer) paused(hub org.Key) bool {
 }
 
 // encodeOffer returns nil unless all of the frames' bytes are in the home, and sound. A visit can wait for a store, and reports damage.
-func (d *Depot) encodeOffer(ctx context.Context, o *parcel.Offer, outs []rules.Output, s *scratch) []byte {
-	away := func(out rules.Output) bool { return out.Place != rules.Place{} && !d.packs.AtHome(out.Place) }
-	if len(outs) == 0 || slices.ContainsFunc(outs, away) || slices.ContainsFunc(d.read(ctx, outs, s, nil), func(err error) bool { return err != nil }) {
+func (d *Depot) encodeOffer(o *parcel.Offer, outs []rules.Output, s *scratch) []byte {
+	if len(outs) == 0 {
 		return nil
+	}
+	s.data = s.data[:0]
+	for i, out := range outs {
+		if data := s.take(int(out.Place.Size)); len(data) > 0 && (d.packs.ReadHome(out.Place, data) != nil || !outs[i].Fill(data)) {
+			return nil
+		}
 	}
 	var codec parcel.Codec
 	b := s.offer[:0]

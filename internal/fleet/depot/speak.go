@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"lockbox/internal/fleet/depot/books"
 	rules "lockbox/internal/rules/depot"
@@ -16,6 +17,8 @@ const (
 	framesAtOnce = 64
 	bulkAtOnce   = 2 << 20
 	urgentAtOnce = 256 << 10
+	// readerRest is how long a talk that says nothing keeps what it has read ahead.
+	readerRest = 10 * time.Second
 )
 
 // speak sends all that the depot has to say for now, each frame once what it tells of is durable.
@@ -35,7 +38,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		}
 		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {
-			err = t.account.fill(ctx, outs, s, map[uint64]bool{})
+			err = t.account.fill(ctx, outs, &t.reader, s, map[uint64]bool{})
 		}
 		if err != nil {
 			outs = []rules.Output{{Frame: &parcel.Refusal{Code: t.fail(ctx, err)}}}

@@ -7,9 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/depot/packs"
 	rules "lockbox/internal/rules/depot"
 )
 
@@ -18,9 +17,8 @@ const (
 	packAge = 10 * time.Minute
 	// roundEvery is how often every book is read, unless there is cause to do it sooner.
 	roundEvery = time.Hour
-	// Bytes leave a sparse pack in steps of movesInStep, with readsAtOnce at a time.
+	// Bytes leave a sparse pack in steps of movesInStep.
 	movesInStep = 4096
-	readsAtOnce = 8
 )
 
 // A tidier frees the space of what has gone, and finds what has been lost.
@@ -118,9 +116,7 @@ func (a *account) places(wanted func(rules.Place) bool) (places []rules.Place, e
 	_, err = a.use(secondHand, func(b *rules.Book) {
 		places = slices.DeleteFunc(slices.Collect(b.Places), func(p rules.Place) bool { return !wanted(p) })
 	})
-	slices.SortFunc(places, func(x, y rules.Place) int {
-		return cmp.Or(cmp.Compare(x.Pack, y.Pack), cmp.Compare(x.Offset, y.Offset))
-	})
+	slices.SortFunc(places, rules.Place.Compare)
 	return places, err
 }
 
@@ -136,22 +132,9 @@ func (a *account) vacate(ctx context.Context, packs map[uint64]bool) error {
 }
 
 func (a *account) move(ctx context.Context, places []rules.Place) error {
-	d, copies := a.depot, make([]rules.Place, len(places))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(readsAtOnce)
-	for i, place := range places {
-		reads.Go(func() error {
-			data := make([]byte, place.Size)
-			err := d.packs.Read(ctx, place, data)
-			if err != nil || !place.Holds(data) { // What reads wrongly stays where it is, since it may read rightly later.
-				return err
-			} else if copies[i], err = d.bulk.Put(data); err == nil {
-				d.bulk.Pace(copies[i])
-			}
-			return err
-		})
-	}
-	err := errors.Join(reads.Wait(), d.bulk.Sync())
+	d := a.depot
+	copies, err := d.copyPlaces(ctx, places)
+	err = errors.Join(err, d.bulk.Sync())
 	to, used := map[rules.Place]rules.Place{}, map[rules.Place]bool{{}: true}
 	for i, place := range places {
 		to[place] = copies[i]
@@ -166,4 +149,33 @@ func (a *account) move(ctx context.Context, places []rules.Place) error {
 	}
 	d.packs.Free(slices.DeleteFunc(copies, func(p rules.Place) bool { return used[p] })...)
 	return err
+}
+
+// copyPlaces returns the Place of each copy. It is zero for what reads wrongly, which stays where it is, since it may read rightly later.
+func (d *Depot) copyPlaces(ctx context.Context, places []rules.Place) ([]rules.Place, error) {
+	copies := make([]rules.Place, len(places))
+	var r packs.Reader
+	var s scratch
+	for at := 0; at < len(places); at += framesAtOnce {
+		var reads []*packs.Read
+		s.data = s.data[:0]
+		for _, place := range places[at:min(at+framesAtOnce, len(places))] {
+			reads = append(reads, &packs.Read{Place: place, Data: s.take(int(place.Size))})
+		}
+		r.Read(ctx, d.packs, reads)
+		for i, read := range reads {
+			if errors.Is(read.Err, packs.ErrDamaged) {
+				continue
+			} else if read.Err != nil {
+				return copies, read.Err
+			}
+			place, err := d.bulk.Put(read.Data)
+			if err != nil {
+				return copies, err
+			}
+			copies[at+i] = place
+			d.bulk.Pace(place)
+		}
+	}
+	return copies, nil
 }

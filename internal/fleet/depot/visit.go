@@ -72,6 +72,7 @@ func (a *account) show(ctx context.Context, pipe line, to org.Key) (parcel.Code,
 	shown, _ := a.shown.Load(to)
 	before, _ := shown.(int64)
 	conversation := rules.ServeKeeper(before)
+	conversation.Before5 = before5(pipe)
 	code, err := (&talk{account: a, pipe: pipe, party: conversation}).serve(ctx)
 	if mark, more := conversation.Ahead(); code == 0 && err == nil && mark > before {
 		if a.shown.Store(to, mark); more {

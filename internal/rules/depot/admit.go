@@ -114,8 +114,8 @@ func (g *gatherer) add(b *Book, ids []content.ChunkID) {
 	}
 }
 
+// finish follows the adding of the Deposit's own part of the list.
 func (g *gatherer) finish(b *Book, f *parcel.Deposit, p *parcel.Parcel) *arrival {
-	g.add(b, f.Chunks)
 	a := &arrival{Deposit: *f, tooLarge: g.overflow || p == nil && len(f.Data) > parcel.MaxBody}
 	if a.Chunks = g.list; p != nil && p.Circle == b.log.ID() && p.Lists(g.list) {
 		a.Parcel = p

@@ -125,7 +125,12 @@ func (c *Collector) take(b *Book, in Input, put Put) bool {
 		if len(c.asked) == 0 || c.asked[0].ID != f.ID {
 			return false
 		}
-		c.arrive(b, c.gatherer.finish(b, f, in.parcel))
+		c.gatherer.add(b, f.Chunks)
+		order := c.gatherer.list
+		if in.parcel != nil && !in.parcel.Lists(order) {
+			c.gatherer.list = slices.SortedFunc(slices.Values(order), circle.Compare)
+		}
+		c.arrive(b, c.gatherer.finish(b, f, in.parcel), order)
 	case *parcel.Chunk:
 		if len(c.asked) == 0 {
 			c.awaited--
@@ -226,7 +231,8 @@ func (c *Collector) request(entries ...parcel.Entry) {
 	c.send(get)
 }
 
-func (c *Collector) arrive(b *Book, a *arrival) {
+// arrive takes a parcel, and the order in which to ask for its chunks.
+func (c *Collector) arrive(b *Book, a *arrival, order []content.ChunkID) {
 	listed := c.asked[0]
 	c.asked = c.asked[1:]
 	c.weight += int64(len(a.Data) + len(a.Chunks)*len(content.ChunkID{}) + len(a.Slips)*holderWeight)
@@ -244,7 +250,7 @@ func (c *Collector) arrive(b *Book, a *arrival) {
 			b.marks.meet(r.Device)
 		}
 	}
-	lacking := b.absent(a.Chunks)
+	lacking := b.absent(order)
 	if c.wanters == nil && len(lacking) > 0 {
 		c.wanters = map[content.ChunkID]*parcel.Entry{}
 	}

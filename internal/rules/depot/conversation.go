@@ -175,6 +175,7 @@ func (c *Conversation) take(b *Book, in Input, put Put) bool {
 	case *parcel.List:
 		c.gatherer.add(b, f.Chunks)
 	case *parcel.Deposit:
+		c.gatherer.add(b, f.Chunks)
 		switch refusal := b.deposit(c.device, c.gatherer.finish(b, f, in.parcel), put); {
 		case refusal == nil:
 			c.reply(&parcel.Held{ID: f.ID})
@@ -322,7 +323,11 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 				out = append(out, Output{Frame: &parcel.Chunk{ID: chunk.id}, Place: chunk.place})
 			}
 		}
-		for _, f := range e.sealed().Frames() {
+		s := e.sealed()
+		if c.hello.Bulk && !c.Before5 {
+			b.sortByPlace(s.Chunks)
+		}
+		for _, f := range s.Frames() {
 			out = append(out, Output{Frame: f})
 		}
 		out[len(out)-1].Place = e.place

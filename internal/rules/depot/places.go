@@ -1,6 +1,12 @@
 package depot
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
+)
 
 func (b *Book) setPlace(at *Place, to Place) {
 	if *at != (Place{}) && (at.Pack != to.Pack || at.Offset != to.Offset) {
@@ -80,4 +86,18 @@ func (b *Book) basesFirst() (order []*entry) {
 		visit(e)
 	}
 	return order
+}
+
+// sortByPlace puts a parcel's list in the order in which its chunks lie, so that another keeper reads and
+// stores them in runs. It leaves a list that is not ascending, which that keeper could not put back.
+func (b *Book) sortByPlace(list []content.ChunkID) {
+	if !slices.IsSortedFunc(list, circle.Compare) {
+		return
+	}
+	slices.SortStableFunc(list, func(x, y content.ChunkID) int { return b.chunks[x].place.Compare(b.chunks[y].place) })
+}
+
+// Compare orders places as they lie.
+func (p Place) Compare(q Place) int {
+	return cmp.Or(cmp.Compare(p.Pack, q.Pack), cmp.Compare(p.Offset, q.Offset))
 }

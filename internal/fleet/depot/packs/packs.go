@@ -26,8 +26,6 @@ const (
 	// strayTime is how long a pack stays in the blob store though no book has been seen to use it.
 	// The hub may have been started with the wrong home.
 	strayTime = 24 * time.Hour
-	// readTimeout sends a member on to another keeper.
-	readTimeout = 5 * time.Second
 	// maxReserve, or a tenth of the disk if that is less, is left for the rest of the hub.
 	maxReserve = 4 << 30
 	// maxHeadroom, or half of that reserve, is left for small saves.
@@ -153,38 +151,6 @@ func (p *Packs) Free(places ...depot.Place) {
 	for _, at := range places {
 		p.update(at.Pack, func(k *pack) { k.live -= int64(at.Size) })
 	}
-}
-
-// AtHome reports whether a Place can probably be read without the store.
-func (p *Packs) AtHome(at depot.Place) (home bool) {
-	p.update(at.Pack, func(k *pack) { home = k.home })
-	return home
-}
-
-// Read fills b with what is at a Place, which the caller must check. The error may match blob.ErrLost.
-func (p *Packs) Read(ctx context.Context, at depot.Place, b []byte) error {
-	if p.readOpen(at, b) {
-		return nil
-	}
-	err := p.home.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
-	if errors.Is(err, blob.ErrLost) && p.store != nil {
-		ctx, cancel := context.WithTimeout(ctx, readTimeout)
-		defer cancel()
-		err = p.store.Read(ctx, nameOf(at.Pack), b, int64(at.Offset))
-	}
-	return err
-}
-
-// readOpen saves opening a pack that is being written, which has most of what is read.
-func (p *Packs) readOpen(at depot.Place, b []byte) bool {
-	p.closing.RLock()
-	defer p.closing.RUnlock()
-	var f disk.File
-	if p.update(at.Pack, func(k *pack) { f = k.file }); f == nil {
-		return false
-	}
-	n, _ := f.ReadAt(b, int64(at.Offset)) // The caller's second try reports a failure.
-	return n == len(b)
 }
 
 // Upload moves one sealed pack to the store, and reports whether there was one.

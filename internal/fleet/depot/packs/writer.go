@@ -55,30 +55,43 @@ func (p *Packs) NewWriter() *Writer { return &Writer{packs: p, syncing: lock.New
 
 // Put appends bytes. They count as used until they are freed.
 func (w *Writer) Put(data []byte) (depot.Place, error) {
+	places, err := w.PutRun(data, []int{len(data)})
+	if err != nil {
+		return depot.Place{}, err
+	}
+	return places[0], nil
+}
+
+// PutRun is Put for the pieces of data that have these sizes. They stay together.
+func (w *Writer) PutRun(data []byte, sizes []int) ([]depot.Place, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.current == nil || w.current.size >= packSize {
 		if err := w.start(); err != nil {
-			return depot.Place{}, err
+			return nil, err
 		}
 	}
-	k, size := w.current, int64(len(data))
+	k := w.current
 	if _, err := k.file.WriteAt(data, k.size); err != nil {
-		return depot.Place{}, err
+		return nil, err
 	}
 	if k.size == 0 {
 		k.since = time.Now()
 	}
-	at := depot.PlaceAt(k.id, uint32(k.size), data)
-	k.size, k.sum = k.size+size, crc32.Update(k.sum, castagnoli, data)
-	w.packs.update(k.id, func(p *pack) { p.size, p.live = k.size, p.live+size })
-	return at, nil
+	places, rest := make([]depot.Place, len(sizes)), data
+	for i, size := range sizes {
+		places[i] = depot.PlaceAt(k.id, uint32(k.size), rest[:size])
+		k.size, k.sum, rest = k.size+int64(size), crc32.Update(k.sum, castagnoli, rest[:size]), rest[size:]
+	}
+	w.packs.update(k.id, func(p *pack) { p.size, p.live = k.size, p.live+int64(len(data)) })
+	return places, nil
 }
 
-// Pace follows a Put that no Sync will follow soon. It waits if the disk is behind.
-func (w *Writer) Pace(at depot.Place) {
-	end := int64(at.Offset+at.Size) / writeStep * writeStep
-	if end <= int64(at.Offset) {
+// Pace follows a Put or a PutRun that no Sync will follow soon. It waits if the disk is behind.
+func (w *Writer) Pace(run ...depot.Place) {
+	first, last := run[0], run[len(run)-1]
+	start, end := int64(first.Offset)/writeStep*writeStep, int64(last.Offset+last.Size)/writeStep*writeStep
+	if end == start {
 		return
 	}
 	w.syncing.Lock() // It keeps the file open.
@@ -86,8 +99,8 @@ func (w *Writer) Pace(at depot.Place) {
 	w.mu.Lock()
 	k := w.current
 	w.mu.Unlock()
-	if k != nil && k.id == at.Pack {
-		k.file.WriteBack(end-writeStep, writeStep)
+	for at := start; k != nil && k.id == first.Pack && at < end; at += writeStep {
+		k.file.WriteBack(at, writeStep)
 	}
 }
 
