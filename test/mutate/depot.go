@@ -9,7 +9,7 @@ func depositing() []Mutation {
 		{"deposited-without-bytes", sim.Durable, "calls a save deposited once its header is", []Edit{
 			{listing, "c.Add(it.Label.Goods())", "c.Add(it.Label.Goods())\nc.Content.AddAll(it.Label.Dots)"}}},
 		{"depot-drops-the-only-copy", sim.Kept, "lets a parcel expire that no member has stored", []Edit{
-			{"rules/depot/keep.go", "!e.gone && e.copies() >= 2 && b.past(e.time, Retention)", "!e.gone && e.left()"}}},
+			{"rules/depot/keep.go", "!e.gone && !e.marks.Own && e.copies() >= 2 && b.past(e.time, Retention)", "!e.gone && e.left()"}}},
 		{"depot-is-a-copy", sim.Durable, "counts a member that can collect a save as having it", []Edit{
 			{"replica/depot_hear.go", "func (r *Replica) noteStored(it *deposit.Item) {", `func (r *Replica) noteStored(it *deposit.Item) {
 				for i := 0; i < len(r.book.Peers) && it.Label != nil; i++ {

@@ -20,7 +20,7 @@ import (
 
 // checks reports whether the product keeps a check yet. LOCKBOX_SIM_CHECKS turns on others, as in "238".
 func checks(n int) bool {
-	return strings.Contains("167"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
+	return strings.Contains("1467"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
 }
 
 // roomChecks is what they remember.
@@ -52,9 +52,10 @@ func (r *rota) checkSitting() {
 	var whole []string
 	for _, e := range r.on.proc.files() {
 		if r.on.proc.replica.Has(e.Version) {
-			whole = append(whole, fmt.Sprintf("%s=%.3x", e.Path, e.Content.Sum[:]))
+			whole = append(whole, fmt.Sprintf("%.3x/%d", e.Content.Sum[:], e.Content.Size)) // Names are drawn in a conflict.
 		}
 	}
+	slices.Sort(whole)
 	r.had = append(r.had, fmt.Sprint(r.on, whole))
 	if checks(8) && !r.disturbed && !r.crowded {
 		r.checkSmallSaves()
