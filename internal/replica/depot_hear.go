@@ -274,6 +274,7 @@ func (f *flow) takeGreeting(g *protocol.Greeting) {
 	if r := f.r; g != nil && r.depot.expected {
 		f.greeting.theirs = *g
 		r.member(f.session.peer).Greeted(g.Nonce, g.Time)
+		f.noteTakes()
 		r.index.soon()
 		r.depot.stir()
 	}
@@ -284,9 +285,17 @@ func (f *flow) endGreeting() {
 	r, h := f.r, f.session.theirs
 	if m := r.depot.members[f.session.peer]; m != nil && h != nil && f.reported() {
 		m.Checkpoints, m.Limited, m.Filling = f.pulling.Checkpoints, h.Caches || h.Full || h.Metered, false
+		f.noteTakes()
 		r.index.soon()
 	}
 	r.depot.reconsider()
+}
+
+// noteTakes takes the place of a note, which members that have only been on together have not left.
+func (f *flow) noteTakes() {
+	if m, h := f.r.member(f.session.peer), f.session.theirs; h != nil {
+		m.TakesParts, m.TakesKeys = !h.Before04 && !h.Caches && !h.Full, !h.Before04
+	}
 }
 
 func (p *peers) wakeFlows() {

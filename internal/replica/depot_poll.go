@@ -79,7 +79,7 @@ func (c *collection) begin(r *Replica, ping uint64) bool {
 	if r.awaitsDepot(ping) || c.poll != 0 && r.someAway() && r.awaitsDepotPing(ping) {
 		return false
 	}
-	c.from, c.offered = "", r.depot.offered()
+	c.from, c.offered = "", r.depot.offered().Union(r.depot.partsComing())
 	if s := r.depot.answered(ping); s != nil {
 		if s.behindKeepers(c.poll) {
 			s.poll() // A member may have gone since the last look.

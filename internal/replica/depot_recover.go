@@ -157,7 +157,7 @@ func (x *recovery) admit() {
 		}
 	}
 	for _, it := range items {
-		s.recovering.AddAll(it.Label.Whole.Intersect(x.taken))
+		s.recovering.AddAll(it.Label.Contents().Intersect(x.taken))
 	}
 	s.failed.RemoveAll(x.taken)
 	r.cache.unpark(s.recovering)

@@ -18,6 +18,8 @@ func (s *DepotSession) relieve() {
 	for _, it := range r.depot.listing.Items() {
 		if it.Label != nil && r.depot.listing.ByMember(it) && awaits(it, r.self) && !r.cacheLeaves(it) {
 			dots.AddAll(it.Label.Whole)
+		} else if it.Guest() && it.Verdict(r.self) == 0 && !r.cache.on() {
+			dots.AddAll(r.openToGuest(it))
 		}
 	}
 	if dots = dots.Intersect(r.archive.bodies()); r.cache.on() {
@@ -28,6 +30,7 @@ func (s *DepotSession) relieve() {
 		unfit := fresh.Intersect(w.Unfit).Intersect(r.archive.tree.Past)
 		w.History, w.Unfit = w.History.Union(unfit), w.Unfit.Minus(unfit)
 		r.cache.unpark(fresh)
+		s.report.Content.AddAll(fresh.Minus(s.failed))
 		w.poke()
 	}
 	if ended {
@@ -78,7 +81,7 @@ func (r *Replica) DrainDepot() (coming, drained bool) {
 			if it.Depositor != r.self && !it.Collected() {
 				uncollected.AddAll(it.Label.Whole)
 			}
-		} else if unread(it, r.self) && (slices.Contains(it.Slips, r.self) || !it.Collected()) {
+		} else if unread(it, r.self) && !it.Marks.Yields && (slices.Contains(it.Slips, r.self) || !it.Collected()) {
 			drained = false
 		}
 	}

@@ -118,6 +118,7 @@ func (s *DepotSession) giveUp(x *load, why error) {
 	full, passing := errors.Is(why, ErrDepotFull), refusal != nil && refusal.Code == parcel.Missing && s.shunFor == 0
 	s.later, s.shunFor = nil, min(max(2*s.shunFor, minShun), maxShun)
 	wait, goods := s.shunFor, x.Goods()
+	goods.Content = x.Contents()
 	if x.Report != nil {
 		s.noteAfter = r.cfg.Now().Add(wait)
 	}
@@ -162,10 +163,10 @@ func (s *DepotSession) reviewRefusal() {
 
 // explain tells a depot that is too full for some contents from one that could never take one of them whole.
 func (s *DepotSession) explain(unfit causal.Set) error {
-	listing := &s.r.depot.listing
+	listing, inParts := &s.r.depot.listing, s.r.inParts()
 	for _, d := range unfit.Take(step) {
-		if s.needs[d].bytes > listing.MostSealed() {
-			return &TooLarge{d, listing.Quota}
+		if s.needs[d].bytes > listing.MostSealed() || inParts.Has(d) {
+			return &TooLarge{d, listing.Quota, s.r.takersOf(d)}
 		}
 	}
 	return ErrDepotFull

@@ -189,7 +189,7 @@ func TestAFullDepotRefusesAndSmallSavesGoOn(t *testing.T) {
 	w.run(time.Second)
 	a.wantLevel(large, Deposited, false)
 	a.wantLevel(small, Deposited, true)
-	if s := a.Status().Depot; !errors.Is(s.Refusal, ErrDepotFull) || s.Undeposited != 1 || l.up > 200<<10 {
+	if s := a.Status().Depot; !errors.Is(s.Refusal, ErrDepotFull) || s.Undeposited != 1 || int64(l.up) > a.depot.listing.Used+100<<10 {
 		t.Fatalf("%+v, after %d bytes", s, l.up)
 	}
 	w.depot.SetQuota(0)

@@ -42,9 +42,14 @@ func (r *Replica) arriving(thin causal.Set) (dots causal.Set) {
 type TooLarge struct {
 	Dot   causal.Dot
 	Quota int64
+	// InParts says that it crosses all the same, as far as another member collects it.
+	InParts bool
 }
 
 func (e *TooLarge) Error() string {
+	if e.InParts {
+		return fmt.Sprintf("a file crosses the depot in parts, since that holds %s: switch another member on, and then this one again, or have both on at the same time", text.Bytes(e.Quota))
+	}
 	return fmt.Sprintf("a file is too large for the depot, which holds %s: have another member online at the same time, or ask for a larger --depot-size", text.Bytes(e.Quota))
 }
 

@@ -239,7 +239,7 @@ func (w *wants) poke() {
 		f.mayOffer = true
 		f.wake(lane.Urgent)
 	}
-	if s := w.r.depot.open(); s != nil && len(s.report.Content) > 0 {
+	if s := w.r.depot.open(); s != nil && len(s.report.Content)+len(w.r.depot.listing.Parts()) > 0 {
 		s.mayOffer = true
 		s.link.Wake(lane.Bulk)
 	}
@@ -253,7 +253,7 @@ func (w *wants) lacking() causal.Set {
 // coming returns those of them that a peer in reach can supply.
 func (w *wants) coming() causal.Set {
 	lacking := w.r.affordable(w.lacking())
-	return w.r.peers.offered(lacking).Union(lacking.Intersect(w.fetcher.Dots()))
+	return w.r.peers.offered(lacking).Union(lacking.Intersect(w.fetcher.Dots())).Union(w.r.depot.partsComing())
 }
 
 // mayBeHere reports whether a version's content may be whole, though that has yet to be seen.
@@ -316,16 +316,7 @@ func (w *wants) tick() {
 		}
 	}
 	for _, d := range unfit {
-		if v := r.archive.tree.Get(d); v != nil {
-			w.Unfit.Add(d)
-			r.space.NoteUnfit(v.Content.Size)
-			r.alarms[Upkeep].Within(retryTime)
-			r.peers.sayHello()
-			r.clock.Signal(Membership)
-		}
-		r.cache.stuck = false
-		r.depot.stir()
-		r.cache.soon()
+		w.noteUnfit(d)
 	}
 	for _, d := range w.Unchecked.Take(step) {
 		v := r.archive.tree.Get(d)
@@ -350,6 +341,21 @@ func (w *wants) tick() {
 		f.answerPing()
 	}
 	r.clock.Signal(Progress)
+}
+
+// noteUnfit is called with a version that is in no queue, and that the disk has no room for.
+func (w *wants) noteUnfit(d causal.Dot) {
+	r := w.r
+	if v := r.archive.tree.Get(d); v != nil {
+		w.Unfit.Add(d)
+		r.space.NoteUnfit(v.Content.Size)
+		r.alarms[Upkeep].Within(retryTime)
+		r.peers.sayHello()
+		r.clock.Signal(Membership)
+	}
+	r.cache.stuck = false
+	r.depot.stir()
+	r.cache.soon()
 }
 
 // flowEnded is called when a peer is lost, or the epoch has changed. Some copies may

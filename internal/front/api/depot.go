@@ -56,6 +56,9 @@ func (s *Status) depotObstacles(known device.Safety) []string {
 	if e, ok := errors.AsType[*replica.TooLarge](known.Depot.Refusal); ok && s.Depot == DepotFull {
 		if len(known.TooLarge) == 0 { // It has been deleted, or has reached a member.
 			return nil
+		} else if e.InParts {
+			return []string{"The depot holds " + text.Bytes(e.Quota) + ", so " + text.Files(1, known.TooLarge) +
+				" crosses in parts. Switch another device on and then this one again, or have both on at the same time."}
 		}
 		return []string{"The depot holds " + text.Bytes(e.Quota) + ", which is too little for " + text.Files(1, known.TooLarge) +
 			". Have another device on at the same time as this one, or ask for a larger depot."}

@@ -25,10 +25,13 @@ type Demand struct {
 	Shared, Asked, Urged causal.Set
 }
 
+// Called returns the later of a time at which the member is known to have called, and that of its last word.
+func (m *Member) Called(known int64) int64 { return max(known, m.time) }
+
 // Demand returns what is to be deposited for a member that was last known to call at some time, or zero.
 func (m *Member) Demand(report *copies.Report, s *Stock, l *Listing, called int64, now time.Time) Demand {
 	has, coming := m.Likely(report), l.ComingTo(report.ID)
-	d := Demand{ID: report.ID, Called: max(called, m.time), Goods: m.Lacks(report, s, coming)}
+	d := Demand{ID: report.ID, Called: m.Called(called), Goods: m.Lacks(report, s, coming)}
 	d.InUse = d.Called == 0 || now.Sub(time.Unix(0, d.Called)) <= AwayTime
 	// A copy goes unasked once. Otherwise a spare's would fill each gap, for the next save to displace.
 	spent := s.Spent.Minus(has.Headers)

@@ -104,6 +104,7 @@ func FuzzLabel(f *testing.F) {
 	dots, sketched := upTo(3).Dots(), note(1, 2, 3, copies.Nonce{4}, 5)
 	sketched.Report.Sketch = sketched.Report.News.Sketch(200)
 	f.Add(sketched.Append(nil))
+	f.Add((&Label{Stamp: Stamp{Run: 1}, Keys: []Key{{}, {}}}).Append(nil))
 	f.Add((&Label{Stamp: Stamp{Run: 1}, Part: &Part{upTo(3)[0].Dot, content.Range{From: 5, To: 9}}}).Append(nil))
 	f.Add(noteWithFields().Append(nil))
 	f.Add(note(1, 2, 3, copies.Nonce{4}, 5).Append(nil))

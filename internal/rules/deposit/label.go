@@ -33,6 +33,8 @@ type Label struct {
 	Proposal   bool
 	// Part, if not nil, says of what the parcel has some chunks, whose ids are the body. It claims no content.
 	Part *Part
+	// Keys, if not nil, is all that the parcel brings.
+	Keys []Key
 	// Report is set in a note, which brings nothing else.
 	Report *Report
 }
@@ -128,7 +130,9 @@ func (l *Label) Append(b []byte) []byte {
 		return append(b, slices.Concat(g.To[:], g.Nonce[:], g.Quotes[0][:], g.Quotes[1][:])...)
 	})
 	checkpoint, sketched := l.Checkpoint != causal.ID{}, l.Report != nil && l.Report.Sketch != nil
-	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early, sketched, l.Part != nil); {
+	switch b = compact.AppendFlags(b, l.Report != nil, checkpoint, l.Proposal, l.Early, sketched, l.Part != nil, l.Keys != nil); {
+	case l.Keys != nil:
+		return compact.AppendList(b, l.Keys, appendKey)
 	case l.Part != nil:
 		return l.Part.append(b)
 	case sketched:
@@ -151,9 +155,14 @@ func ParseLabel(b []byte) (*Label, error) {
 	l.Greetings = compact.ReadList(r, func(r *compact.Reader) Greeting {
 		return Greeting{readID[circle.DeviceID](r), readNonce(r), [2]copies.Nonce{readNonce(r), readNonce(r)}}
 	})
-	var note, checkpoint, sketched, part bool
-	switch r.Flags(&note, &checkpoint, &l.Proposal, &l.Early, &sketched, &part); {
-	case part && !note:
+	var note, checkpoint, sketched, part, keys bool
+	r.Flags(&note, &checkpoint, &l.Proposal, &l.Early, &sketched, &part, &keys)
+	switch {
+	case (part || keys) && (note || checkpoint), part && keys:
+		r.Fail()
+	case keys:
+		l.Keys = readKeys(r)
+	case part:
 		l.Part = readPart(r)
 	case note:
 		l.Report = readReport(r, sketched)
@@ -163,7 +172,7 @@ func ParseLabel(b []byte) (*Label, error) {
 		l.Dots, l.Whole, l.Partial, l.Blocked = causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r), causal.ReadSet(r)
 		l.Tips = causal.ReadFrontier(r)
 	}
-	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint || sketched && !note || part && note {
+	if r.Finish() != nil || l.Run == 0 || checkpoint == (l.Checkpoint == causal.ID{}) || l.Proposal && !checkpoint || sketched && !note {
 		return nil, fmt.Errorf("a parcel's label: %w", compact.ErrMalformed)
 	}
 	return l, nil

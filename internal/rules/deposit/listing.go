@@ -30,6 +30,8 @@ type Item struct {
 	unlisted bool
 	// removed has the devices that have been removed since it was sealed. Their slips are void, though they join again.
 	removed []circle.DeviceID
+	// guest is this device, if it has read the label by a key that it was given.
+	guest circle.DeviceID
 	// stored says that it has a row, and recalled is what that has of its head, until it is read.
 	stored   bool
 	recalled *head
@@ -46,7 +48,7 @@ func (it *Item) NoteDamage(now time.Time) {
 
 // waitsFor reports whether a member can still collect the parcel.
 func (it *Item) waitsFor(id circle.DeviceID) bool {
-	return !it.Damaged && !it.Garbage && slices.Contains(it.Slips, id) && !slices.Contains(it.removed, id) && it.Verdict(id) != parcel.Refused
+	return !it.Damaged && !it.Garbage && (slices.Contains(it.Slips, id) || id == it.guest) && !slices.Contains(it.removed, id) && it.Verdict(id) != parcel.Refused
 }
 
 // Vouched reports whether the label says what the depositor durably had.
@@ -110,6 +112,8 @@ type Listing struct {
 	marked  bool
 	// unlisted has the items that are so.
 	unlisted []*Item
+	// keys has those that this device has been given, by their parcels.
+	keys map[parcel.ID][]parcel.Key
 	// covers is worked out on demand.
 	covers map[claimant]*Cover
 	// contents has what the labels name, and stale says that this may be too much.
@@ -220,6 +224,9 @@ func (l *Listing) Read(it *Item, label *Label) {
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
+	if len(l.keys[it.ID]) > 0 && !slices.Contains(it.Slips, l.self) {
+		it.guest = l.self
+	}
 	l.notePart(it)
 	l.judge(it)
 	l.count(it)
@@ -260,7 +267,7 @@ func (l *Listing) Contents() causal.Set {
 
 func (l *Listing) noteContents(it *Item) {
 	if it.Label != nil && !it.Gone {
-		l.contents.AddAll(it.Label.Whole)
+		l.contents.AddAll(it.Label.Contents())
 	}
 }
 

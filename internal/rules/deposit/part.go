@@ -118,8 +118,8 @@ func Needs(size int64, shares []Share) (needs []Need) {
 	for _, s := range shares {
 		alone = alone.Minus(s.Has)
 	}
-	if i := slices.IndexFunc(shares, func(s Share) bool { return s.Takes }); i >= 0 {
-		needs = append(needs, Need{For: shares[i].ID, Ranges: alone.Minus(shares[i].Coming)})
+	if last := LastTaker(shares); last != nil {
+		needs = append(needs, Need{For: last.ID, Ranges: alone.Minus(last.Coming)})
 	}
 	for _, s := range shares {
 		for _, holder := range shares {
@@ -129,6 +129,16 @@ func Needs(size int64, shares []Share) (needs []Need) {
 		}
 	}
 	return slices.DeleteFunc(needs, func(n Need) bool { return len(n.Ranges) == 0 })
+}
+
+// LastTaker returns the member that has called last of those that take parts, or nil.
+func LastTaker(shares []Share) (last *Share) {
+	for i, s := range shares {
+		if s.Takes && (last == nil || s.Called > last.Called) {
+			last = &shares[i]
+		}
+	}
+	return last
 }
 
 // Address returns the recipients of a part that has some ranges, and the members that have those already.

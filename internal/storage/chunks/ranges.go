@@ -83,7 +83,7 @@ func (s *Stock) AddUnder(set Set, ref content.Ref, ranges content.Ranges) {
 type Gathering struct {
 	content.Range
 	IDs []content.ChunkID
-	// Bytes is their size as they are stored.
+	// Bytes is their sealed size, with their ids.
 	Bytes int64
 }
 
@@ -158,7 +158,7 @@ func (g *gatherer) add(id content.ChunkID) bool {
 	}
 	g.met[id] = true
 	if !g.skip[id] {
-		g.IDs, g.Bytes = append(g.IDs, id), g.Bytes+g.stock.Chunks.Size(id)
+		g.IDs, g.Bytes = append(g.IDs, id), g.Bytes+int64(len(id))+g.stock.Chunks.Weigh([]content.ChunkID{id})
 	}
 	return true
 }

@@ -180,16 +180,6 @@ func (c *Chunks) Has(id content.ChunkID) (commit lane.Lane, ok bool) {
 	return commit, ok
 }
 
-// Size returns the length of a chunk as it is stored, or zero if it is not.
-func (c *Chunks) Size(id content.ChunkID) int64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if loc, _, ok := c.find(keyOf(id)); ok {
-		return int64(loc.Len)
-	}
-	return 0
-}
-
 // FromMedium returns a function that has the next read of a chunk come from the disk, and not from the
 // kernel's memory. It does so once for each pack.
 func (c *Chunks) FromMedium() func(content.ChunkID) {

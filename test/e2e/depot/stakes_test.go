@@ -107,6 +107,9 @@ func TestAFileThatNoDepotCouldHoldIsNamed(t *testing.T) {
 	devices := o.Circle("ada", "laptop", "desktop")
 	laptop := devices[0]
 	devices[1].Stop()
+	devices[1].Up("--cache-size=1MB") // It takes no parts.
+	devices[1].Run("sync", patience)
+	devices[1].Stop()
 	laptop.Await("is alone with the depot", alone)
 	says(t, laptop.Try(strings.NewReader(proctest.Random(4<<20)), "put", "-", "video", "--wait=deposited"), 3, "too large for the depot")
 	laptop.Await("names the file", func(s api.Status) bool {

@@ -1,0 +1,194 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
+	"lockbox/internal/rules/deposit"
+)
+
+// has reports whether a device has all of a file on its own disk. Until then it must give no reader any of it as the whole.
+func (n *node) has(name string, want []byte) bool {
+	n.w.t.Helper()
+	data, err := n.read(name)
+	if err == nil && len(data) == len(want) && slices.Equal(data, want) {
+		return true
+	} else if err == nil && len(data) < len(want) && len(data) > 0 && slices.Equal(data, want[:len(data)]) {
+		n.w.t.Fatalf("%s reads %d of the %d bytes of %s", n.name, len(data), len(want), name)
+	}
+	return false
+}
+
+// turns has two devices take turns until the second has a file. It returns the second's sittings, and the bytes that both have sent.
+func (w *town) turns(from, to *node, name string, data []byte) (sittings, sent int) {
+	w.t.Helper()
+	for ; !to.has(name, data); sittings++ {
+		if sittings == 12 {
+			w.t.Fatalf("%s has not reached %s", name, to.name)
+		}
+		sent += w.sit(from, to)
+	}
+	return sittings, sent
+}
+
+func tightTown(t *testing.T, names ...string) (*town, []*node) {
+	w, n := newTown(t, names...)
+	w.depot.SetQuota(tight)
+	return w, n
+}
+
+func TestAFileOfThreeQuotasCrossesInParts(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "spare")
+	laptop, desktop, video := n[0], n[1], random(3*tight)
+	save := laptop.put("video", video)
+	sent := w.sit(laptop, desktop)
+	note := random(2000)
+	sent += w.visit(laptop, func() { laptop.put("note", note) }).up
+	laptop.wantLevel(save, Deposited, false)
+	status := laptop.Status().Depot
+	if e, _ := errors.AsType[*TooLarge](status.Refusal); e == nil || !e.InParts || status.Waiting.Done < 3*tight/2 || status.Waiting.Done > 2*tight {
+		t.Fatalf("after two sittings: %+v", status)
+	}
+	sent += w.sit(desktop)
+	desktop.wantFile("note", note)
+
+	sittings, rest := w.turns(laptop, desktop, "video", video)
+	sent += rest + w.sit(laptop, desktop, laptop)
+	if sittings != 2 || sent > len(video)*11/10 {
+		t.Fatalf("it took %d sittings and %d bytes", 2+sittings, sent)
+	} else if s := laptop.Status(); s.UnsyncedChanges != 0 || s.Depot.Refusal != nil {
+		t.Fatalf("at the end: %+v", s)
+	}
+}
+
+func TestAFileThatIsSavedAgainGoesOnFromWhatHasCrossed(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video := n[0], n[1], random(3*tight)
+	laptop.put("video", video)
+	sent := w.sit(laptop, desktop, laptop) // One quota has crossed, and one waits.
+	for at := 1000; at < len(video); at += tight / 2 {
+		video[at]++
+	}
+	laptop.put("video", video)
+	sent += w.sit(laptop, desktop)
+	sittings, rest := w.turns(laptop, desktop, "video", video)
+	if sent += rest; sittings != 2 || sent > len(video)*11/10 {
+		t.Fatalf("it took %d sittings and %d bytes", 2+sittings, sent)
+	}
+	w.sit(laptop)
+	w.wantParcels(0)
+}
+
+func TestThePartsOfAReplacedFileMakeWay(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, second := n[0], n[1], random(3*tight/2)
+	laptop.put("video", random(2*tight))
+	w.sit(laptop)
+	laptop.put("video", second)
+	if sittings, _ := w.turns(laptop, desktop, "video", second); sittings != 2 {
+		t.Fatalf("the second version took %d sittings", sittings)
+	}
+}
+
+func TestARestoredCollectorStartsLower(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video := n[0], n[1], random(2*tight)
+	laptop.put("video", video)
+	restore := desktop.backUp()
+	w.isolate(desktop)
+	w.sit(laptop, desktop, laptop)
+	restore()
+	w.turns(laptop, desktop, "video", video)
+}
+
+func TestAThirdDeviceGetsALargeFileInParts(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "home")
+	laptop, home, video := n[0], n[2], random(3*tight)
+	laptop.put("video", video)
+	w.connect(laptop, n[1])
+	w.run(depotDialTime)
+	w.isolate(laptop)
+	n[1].wantFile("video", video)
+	if sittings, sent := w.turns(laptop, home, "video", video); sittings > 5 || sent > len(video)*11/10 {
+		t.Fatalf("it took %d sittings and %d bytes", sittings, sent)
+	}
+}
+
+func TestThreeDevicesThatTakeTurnsAllGetALargeFile(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "home")
+	video := random(3 * tight)
+	n[0].put("video", video)
+	for round := 0; !n[1].has("video", video) || !n[2].has("video", video); round++ {
+		if round == 12 {
+			t.Fatal("it has not reached both")
+		}
+		w.sit(n[0], n[1+round%2])
+	}
+}
+
+func TestACacheIsSentNoPart(t *testing.T) {
+	w, n := tightTown(t, "laptop", "cache")
+	laptop, cache := n[0], n[1]
+	cache.reboot(func() { cache.cfg.CacheSize = tight })
+	w.sit(cache)
+	laptop.put("video", random(2*tight))
+	sent := w.sit(laptop, cache, laptop)
+	if e, _ := errors.AsType[*TooLarge](laptop.Status().Depot.Refusal); sent > tight/16 || e == nil || e.InParts {
+		t.Fatalf("it has sent %d bytes, and says %v", sent, e)
+	}
+}
+
+func TestAPartIsNotSignedForBeforeItIsDurable(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video := n[0], n[1], random(2*tight)
+	laptop.put("video", video)
+	w.sit(laptop)
+	l := w.dial(desktop)
+	w.stepUntil(func() bool { return l.session.survey != nil && len(l.session.survey.parts) > 0 })
+	for l.send(lane.Urgent) {
+	}
+	if part := l.session.survey.parts[0]; l.session.verdictOnPart(part) != 0 || slices.ContainsFunc(l.session.ownReport().Ranges, func(u deposit.Unfinished) bool { return u.Ranges.Overlaps(part.Label.Part.Range) }) {
+		t.Fatal("it tells of a part before the commit")
+	}
+	w.run(time.Second)
+	l.hangUp()
+	w.turns(laptop, desktop, "video", video)
+}
+
+func TestARemovedDevicesPartsAreLeftWork(t *testing.T) {
+	for _, whole := range []bool{false, true} {
+		t.Run(fmt.Sprint(whole), func(t *testing.T) {
+			w, n := tightTown(t, "laptop", "desktop", "spare")
+			laptop, desktop, video := n[0], n[1], random(3*tight/2)
+			laptop.put("video", video)
+			if whole {
+				w.sit(laptop, desktop)
+			}
+			w.sit(laptop)
+			w.remove(desktop, laptop)
+			w.dial(desktop)
+			w.run(time.Second)
+			if left := desktop.Left(); len(left) != 1 {
+				t.Fatalf("it has left %v", left)
+			}
+			err := desktop.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err })
+			if whole {
+				must.Get(0, err)
+				desktop.wantFile("video", video)
+				return
+			} else if !errors.Is(err, ErrLeftIncomplete) {
+				t.Fatalf("a recovery of half a file gives %v", err)
+			}
+			must.Get(0, desktop.during(func(ctx context.Context) error { _, err := desktop.DiscardLeft(ctx, laptop.self); return err }))
+			if parts := desktop.depot.listing.Parts(); len(parts) > 0 {
+				t.Fatalf("a discard leaves %d parts", len(parts))
+			}
+		})
+	}
+}
