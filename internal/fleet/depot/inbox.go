@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/fleet/depot/books"
 	"lockbox/internal/rules/circle"
 	rules "lockbox/internal/rules/depot"
@@ -56,8 +57,10 @@ func (in *inbox) add(ctx context.Context, notice []byte) error {
 	if len(in.waiting[o.Circle]) == 1 {
 		in.tasks.Go(func() {
 			pace.GrowStack()
-			for next := o; next != nil; {
-				level, ticket := in.take(ctx, next)
+			var tab budget.Tab
+			for next := (received{o, len(notice)}); next.Offer != nil; {
+				tab.Step(in.depot.budget, budget.Urgent, next.size)
+				level, ticket := in.take(ctx, next.Offer)
 				next = in.finish(next.Circle, level, ticket)
 			}
 		})
@@ -93,8 +96,8 @@ func (in *inbox) take(ctx context.Context, o *parcel.Offer) (level bool, _ books
 	return level && err == nil, ticket
 }
 
-// finish queues the answer to a circle's first offer, and returns its next, or nil.
-func (in *inbox) finish(id circle.ID, level bool, ticket books.Ticket) *parcel.Offer {
+// finish queues the answer to a circle's first offer, and returns its next, if any.
+func (in *inbox) finish(id circle.ID, level bool, ticket books.Ticket) received {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	done, rest := in.waiting[id][0], in.waiting[id][1:]
@@ -105,10 +108,10 @@ func (in *inbox) finish(id circle.ID, level bool, ticket books.Ticket) *parcel.O
 	}
 	if len(rest) == 0 {
 		delete(in.waiting, id)
-		return nil
+		return received{}
 	}
 	in.waiting[id][0], in.waiting[id] = received{}, rest
-	return rest[0].Offer
+	return rest[0]
 }
 
 // keepAnswering runs until ctx ends.

@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 
+	"lockbox/internal/fleet/budget"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
 )
@@ -15,6 +16,7 @@ type intake struct {
 	buf     []byte
 	urgent  int // bytes put since the talk last waited for a commit
 	pending pending
+	tab     budget.Tab
 }
 
 // read returns the next frame, which is valid until the next call.
@@ -24,22 +26,20 @@ func (t *talk) read() (in rules.Input, err error) {
 		return in, err
 	}
 	t.account.depot.counts.bytesIn.Add(int64(len(frame)))
-	if !t.bulk { // Most are idle, and keep no buffer.
-		return rules.Read(&t.codec, frame), nil
+	if t.bulk { // The rest are mostly idle, and keep no buffer.
+		t.intake.buf = frame
 	}
-	t.intake.buf = frame
-	defer t.account.takeTurn()()
+	t.spend(&t.intake.tab, len(frame))
 	return rules.Read(&t.codec, frame), nil
 }
 
-// takeTurn shares half of the processors equally among the circles that have bulk work.
-func (a *account) takeTurn() (end func()) {
-	a.bulkTurn <- struct{}{}
-	a.depot.bulkTurns <- struct{}{}
-	return func() {
-		<-a.depot.bulkTurns
-		<-a.bulkTurn
+// spend waits for the talk's turn at a step that moves so many bytes.
+func (t *talk) spend(tab *budget.Tab, bytes int) {
+	kind := budget.Urgent
+	if t.bulk {
+		kind = budget.Bulk
 	}
+	tab.Step(t.account.depot.budget, kind, bytes)
 }
 
 func (t *talk) take(ctx context.Context, in rules.Input) error {

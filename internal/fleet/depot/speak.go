@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/fleet/depot/books"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/parcel"
@@ -23,6 +24,7 @@ const (
 
 // speak sends all that the depot has to say for now, each frame once what it tells of is durable.
 func (t *talk) speak(ctx context.Context) (over bool, err error) {
+	var tab budget.Tab
 	for more := true; more && !over && err == nil; {
 		var outs []rules.Output
 		var ticket books.Ticket
@@ -36,6 +38,9 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		} else if err == nil {
 			err = t.account.depot.books.Wait(ctx, ticket)
 		}
+		if size := placed(outs); size > 0 {
+			t.spend(&tab, size)
+		}
 		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {
 			err = t.account.fill(ctx, outs, &t.reader, s, map[uint64]bool{})
@@ -47,6 +52,14 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		scratches.Put(s)
 	}
 	return over, err
+}
+
+// placed returns how many bytes some frames need from the packs.
+func placed(outs []rules.Output) (size int) {
+	for _, o := range outs {
+		size += int(o.Place.Size)
+	}
+	return size
 }
 
 // A scratch has the buffers of a talk while it speaks.

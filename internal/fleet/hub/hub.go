@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/fleet/hub/vault"
@@ -101,6 +102,7 @@ type server struct {
 	events   *events
 	metrics  metrics
 	pauses   pauses
+	budget   budget.Budget
 
 	ready    atomic.Bool
 	devices  atomic.Int64
@@ -162,7 +164,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("open the record of events: %w", err)
 	}
 	defer s.events.close()
-	if s.depot, err = depot.Open(ctx, cfg.Disk, depotHost{s}, cfg.Depot, s.log); err != nil {
+	if s.depot, err = depot.Open(ctx, cfg.Disk, depotHost{s}, &s.budget, cfg.Depot, s.log); err != nil {
 		return err
 	}
 	defer s.depot.Close()

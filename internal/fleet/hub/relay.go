@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
@@ -181,12 +182,14 @@ func (r *relay) splice(ctx context.Context, room *room, a, b *wire.Conn) {
 func (r *relay) copy(ctx context.Context, room *room, dst, src wire.Stream) {
 	defer func() { _ = dst.CloseWrite() }() // The stream ends soon either way.
 	buf := make([]byte, quantum)
+	var tab budget.Tab
 	for {
 		n, err := src.Read(buf)
 		if n > 0 {
 			if r.queue.await(ctx, room.turn, n) != nil {
 				return
 			}
+			tab.Step(&r.budget, budget.Relay, n)
 			if _, err := dst.Write(buf[:n]); err != nil {
 				return
 			}

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )
@@ -129,6 +130,9 @@ func (t *turns) next(q *queue) *waiter {
 // work runs one turn after another, on a stack that has grown for the first.
 func (t *turns) work(q *queue, w *waiter) {
 	for w != nil {
+		if q == &t.usual {
+			t.budget.Spend(budget.Handshake, budget.HandshakeCost)
+		}
 		expiry := time.AfterFunc(turnLength, func() { t.change(func() { q.active-- }) })
 		if link.HungUp(w) { // It has found another hub.
 			t.open.drop(w)
