@@ -97,7 +97,11 @@ func (p *process) noteDeposited(s *save) bool {
 	w := p.w
 	if w.depots == nil || s.deposit != nil {
 		return false
-	} else if holders, ok := p.replica.Reached(s.receipt, replica.Deposited); !ok || len(holders) > 1 { // Synced has its own checks.
+	}
+	holders, ok := p.replica.Reached(s.receipt, replica.Deposited)
+	if !ok {
+		return false
+	} else if _, synced := p.replica.Reached(s.receipt, replica.Synced); synced && len(holders) > 1 { // That has its own checks.
 		return false
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
