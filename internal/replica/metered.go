@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 )
 
@@ -99,6 +100,21 @@ func (r *Replica) askFor(dots causal.Set) {
 		r.meter.asked.AddAll(dots)
 		r.wants.poke()
 	}
+}
+
+// askForHeirs asks for the waiting versions that replace some which nobody has, with all that they follow.
+func (r *Replica) askForHeirs(unheld causal.Set) {
+	if !r.meter.on {
+		return
+	}
+	tree, line := r.archive.tree, unheld
+	for _, v := range deposit.Oldest(tree, tree.Waiting, tree.Waiting.Len()) {
+		if len(folder.Victims(tree, v).Intersect(line)) > 0 {
+			line = line.Union(causal.SetOf(v.Dot))
+		}
+	}
+	heirs := line.Minus(unheld)
+	r.askFor(heirs.Union(r.archive.firm.Ahead(heirs)))
 }
 
 // askForFollowed is called with a change made here, which cannot be synced before those that it follows.

@@ -22,6 +22,9 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8200097903 | An acknowledged chmod would not survive a power cut | [Fixed](rename-of-placeholder-undone-by-restart.md). It was on the disk, and waited. |
 | 8200072535 | A replaced version is back, as a conflict copy | [Fixed](disputed-version-rescued-too-soon.md). |
 | 8300000131, of a later sweep | A save shows ahead of an earlier one | [Fixed](torn-envelope-revived-by-a-later-mark.md). |
+| 8600018557, at 1b88e08b | `sync` says that a file has no copy | [Fixed](metered-sync-calls-a-replaced-file-lost.md). |
+| 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost. |
+| 8600027151, at af5cf34b | A change is called deposited, and does not show | The check. The verdict was true, six seconds earlier. It named two holders and so was left to the checks of synced, which the save was not. Such a verdict is now rehearsed at once. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 
