@@ -43,6 +43,7 @@ type shun struct {
 
 // leaveOut is called with goods that do not fit.
 func (s *DepotSession) leaveOut(g deposit.Goods) {
+	s.seekRoomElsewhere(g)
 	s.unfit.Add(g)
 	s.short.Add(g)
 	s.reviewRefusal()

@@ -41,8 +41,9 @@ type campus struct {
 	// fsync is how long one takes on a hub, or on a device that has been given a slowDisk.
 	fsync atomic.Int64
 	// cramped has the hubs whose disks are nearly full. With packsAway, none can read a sealed pack.
-	cramped   atomic.Pointer[[]string]
-	packsAway atomic.Bool
+	cramped     atomic.Pointer[[]string]
+	crampedLess atomic.Int64 // more bytes that those have free
+	packsAway   atomic.Bool
 
 	mu     sync.Mutex
 	hosts  int

@@ -20,7 +20,7 @@ type hubDisk struct {
 
 func (d hubDisk) Space() (free, total int64, err error) {
 	if cramped := d.campus.cramped.Load(); cramped != nil && slices.Contains(*cramped, d.addr) {
-		return 1 << 20, 1 << 30, nil
+		return 1<<20 + d.campus.crampedLess.Load(), 1 << 30, nil
 	}
 	return d.FS.Space()
 }
@@ -38,6 +38,17 @@ func TestADeviceGoesToAKeeperThatHasRoom(t *testing.T) {
 		c.deposit(a, noteSize)
 		c.cramped.Store(&[]string{keepers[0].Addr, keepers[1].Addr})
 		c.atMost("a deposit", c.deposit(a, noteSize), 5*time.Second)
+	})
+}
+
+func TestADeviceLeavesAKeeperThatSaysItsDiskIsShort(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _, keepers := c.nodes[0], c.nodes[1].down(), c.keepers()
+		c.deposit(a, noteSize)
+		c.crampedLess.Store(154 << 20) // Its reserves, and room for small saves.
+		c.cramped.Store(&[]string{keepers[0].Addr, keepers[1].Addr})
+		time.Sleep(2 * time.Minute)
+		c.atMost("a deposit", c.deposit(a, 3<<20), 20*time.Second)
 	})
 }
 
