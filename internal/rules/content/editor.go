@@ -15,6 +15,8 @@ const (
 	maxDirty = 256 << 10
 	// denseRun is the mean run of pages at which a fold wastes less than a spill.
 	denseRun = 64
+	// fewRuns cost little to fold, however short they are.
+	fewRuns = 16
 	// spillPages is the size of a spilled chunk. Reading one page opens them all.
 	spillPages = 4
 )
@@ -141,22 +143,31 @@ func checkSize(off, n int64) error {
 	return nil
 }
 
-// Snapshot stores the present bytes. Unlike Commit, it leaves the Editor as it is, so that
-// later changes keep its Key, and still share chunks with its first base and its model.
+// IsDense reports whether the changes that are not yet in the tree are few or long runs. Snapshot then wastes little.
+func (e *Editor) IsDense() bool { return len(e.edits.dirty) >= denseRun*(e.edits.runs-fewRuns) }
+
+// Snapshot stores the present bytes. Unlike after Commit, later changes keep the Editor's Key, and still share
+// chunks with its first base and its model.
 func (e *Editor) Snapshot() (Ref, error) {
+	if err := e.prepare(); err != nil {
+		return Ref{}, err
+	} else if !e.IsDense() {
+		return foldEdits(e.writer(), e.edits, e.base)
+	}
+	e.startFolding() // Later changes build on it, so that these are not stored twice.
 	if err := e.settle(); err != nil {
 		return Ref{}, err
 	}
-	if err := e.needKeys(); err != nil {
-		return Ref{}, err
-	}
-	return foldEdits(e.writer(), e.edits, e.base)
+	return e.base.root, nil
 }
 
 // Commit stores the present bytes, and returns their Ref and the Key that the
 // new chunks derive from. Later changes build on that Ref, under another Key.
 func (e *Editor) Commit() (Ref, Key, error) {
-	root, err := e.Snapshot()
+	if err := e.prepare(); err != nil {
+		return Ref{}, Key{}, err
+	}
+	root, err := foldEdits(e.writer(), e.edits, e.base)
 	if err != nil {
 		return Ref{}, Key{}, err
 	}
@@ -178,9 +189,10 @@ func (e *Editor) Close() {
 	e.edits.free()
 }
 
-func (e *Editor) needKeys() error {
-	if e.keys != nil {
-		return nil
+// prepare makes the Editor ready to store its changes.
+func (e *Editor) prepare() error {
+	if err := e.settle(); err != nil || e.keys != nil {
+		return err
 	}
 	k, err := newKeys(e.codec.rand)
 	if err == nil {
@@ -209,22 +221,23 @@ func (e *Editor) makeRoom() error {
 
 // storePages spills the pages that are in memory, or starts to fold them.
 func (e *Editor) storePages() error {
-	if err := e.settle(); err != nil {
-		return err
-	}
-	if err := e.needKeys(); err != nil {
+	if err := e.prepare(); err != nil {
 		return err
 	}
 	if dirty := len(e.edits.dirty); dirty < denseRun*e.edits.runs && dirty < maxDirty {
 		return e.spill()
 	}
+	e.startFolding()
+	return nil
+}
+
+func (e *Editor) startFolding() {
 	f := &folding{edits: e.edits, done: make(chan struct{})}
 	e.folding, e.edits = f, newDelta(e.store, f.edits, f.edits.size)
 	go func(w writer, base *Reader) {
 		defer close(f.done)
 		f.root, f.err = foldEdits(w, f.edits, base)
 	}(e.writer(), e.base)
-	return nil
 }
 
 // settle waits for the background fold, and makes its result the base. If it

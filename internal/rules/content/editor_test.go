@@ -203,6 +203,28 @@ func TestRewriteReusesChunksAfterASnapshot(t *testing.T) {
 	}
 }
 
+func TestSnapshotsOfADownloadStoreItOnce(t *testing.T) {
+	t.Parallel()
+	const step = 3 << 20
+	data, w := randomBytes(1, 10*step), newTwin(t, nil)
+	w.truncate(len(data))
+	for at := 0; at < len(data); at += step {
+		w.write(data[at:at+step], at)
+		ref, err := w.editor.Snapshot()
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := make([]byte, len(data))
+		if _, err := NewReader(w.store, ref).ReadAt(got, 0); err != nil || !bytes.Equal(bytes.TrimRight(got, "\x00"), bytes.TrimRight(data[:at+step], "\x00")) {
+			t.Fatalf("the snapshot after %d bytes differs: %v", at+step, err)
+		}
+	}
+	w.commit()
+	if put, _ := w.store.traffic(); put > len(data)*11/10 {
+		t.Errorf("%d bytes took %d", len(data), put)
+	}
+}
+
 func TestHugeHolesAreFree(t *testing.T) {
 	w := newTwin(t, nil)
 	e, p := w.editor, make([]byte, 3)

@@ -2,7 +2,6 @@ package drafts
 
 import (
 	"bufio"
-	"cmp"
 	"crypto/cipher"
 	"crypto/rand"
 	"encoding/binary"
@@ -136,17 +135,38 @@ func (d *Draft) Sync() error {
 // Size is what it takes on the disk.
 func (d *Draft) Size() int64 { return d.size }
 
-// Restart frees the room of a draft that has only been appended to. The file's bytes
-// in that state must be durable in the store.
-func (d *Draft) Restart(s *State, stored content.Ref) error {
-	d.Close()
-	next := Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true, stored: stored}
-	err := replace(d.home, d.name, func(temp string) error { return next.append(d.home.Create, temp, s, nil, Changes{}, 0) })
-	if d.damaged = err != nil; err == nil {
-		*d = next
-	}
-	return err
+// Restart frees the draft's room. The file's bytes in a state must be durable in the store, and stay
+// there for as long as the draft does. Whether it is Durable does not change.
+func (d *Draft) Restart(s *State, stored content.Ref) error { return d.restart(d.name, s, stored) }
+
+// WriteStored is Restart that makes the state durable, as Write does.
+func (d *Draft) WriteStored(s *State, stored content.Ref) error {
+	return d.restart(d.durableName(), s, stored)
 }
+
+func (d *Draft) restart(name string, s *State, stored content.Ref) error {
+	d.Close()
+	next := Draft{home: d.home, sealer: d.sealer, name: name, synced: true, promised: d.promised, stored: stored}
+	err := replace(d.home, name, func(temp string) error { return next.append(d.home.Create, temp, s, nil, Changes{}, 0) })
+	if err != nil {
+		d.damaged = true
+		return err
+	} else if name != d.name {
+		d.Remove()
+	}
+	*d = next
+	return nil
+}
+
+func (d *Draft) durableName() string {
+	if d.name == "" {
+		return rand.Text()
+	}
+	return strings.TrimSuffix(d.name, unsyncedSuffix)
+}
+
+// Stored returns the content in the store that the draft rests on, in place of its base, or zero.
+func (d *Draft) Stored() content.Ref { return d.stored }
 
 // Whole reports whether the last Write succeeded.
 func (d *Draft) Whole() bool { return d.size > 0 && !d.damaged }
@@ -164,10 +184,7 @@ func (d *Draft) Write(s *State, file io.ReaderAt, all, fresh Changes) (err error
 	} else if d.Whole() && d.timely && s.Early { // To begin again would lose the state that takes the name.
 		return d.appendSynced(s, file, fresh)
 	} else {
-		next = Draft{home: d.home, sealer: d.sealer, name: d.name, synced: true}
-		if !d.Durable() {
-			next.name = cmp.Or(strings.TrimSuffix(d.name, unsyncedSuffix), rand.Text())
-		}
+		next = Draft{home: d.home, sealer: d.sealer, name: d.durableName(), synced: true}
 		var unfilled error
 		err = replace(d.home, next.name, func(temp string) error {
 			unfilled = next.append(d.home.Create, temp, s, file, all, 0)
