@@ -3,7 +3,6 @@ package content
 import (
 	"fmt"
 	"io"
-	"sync/atomic"
 )
 
 // Codec writes content for one circle. It is safe for concurrent use if its
@@ -12,8 +11,6 @@ type Codec struct {
 	rand                      io.Reader
 	gear                      *gear
 	dataSum, holeSum, listSum hashKey
-	// busy counts the writers that seal in the background.
-	busy atomic.Int32
 }
 
 // NewCodec returns the Codec of the circle that shares chunkSecret.
@@ -42,7 +39,7 @@ func (c *Codec) Write(s Store, r io.Reader, bases ...Ref) (Ref, Key, error) {
 		return Ref{}, Key{}, err
 	}
 	w := writer{codec: c, store: s, keys: &keys, bases: newBases(&lists{store: s}, true, bases...)}
-	defer w.end()
+	defer w.abandon()
 	// Reading on as far as a cut needs tells a small file from a large one.
 	buf, held := newBuffer(maxData), 0
 	for {

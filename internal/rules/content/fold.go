@@ -69,7 +69,7 @@ func foldEdits(w writer, edits *delta, base *Reader) (Ref, error) {
 	if edits.size != base.Size() || edits.floor != base.Size() {
 		f.steady = edits.floor - wholeTail - 1
 	}
-	defer f.end()
+	defer f.abandon()
 	for f.cutTo < edits.size {
 		for len(f.pages) > 0 && (f.pages[0]+1)*pageSize <= f.cutTo {
 			f.pages, f.detour = f.pages[1:], detour{}

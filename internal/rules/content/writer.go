@@ -19,7 +19,6 @@ type writer struct {
 	cutTo   int64    // bytes cut so far, an open hole included
 	zeros   int64    // the size of the hole that is still open
 	sealing []*batch // oldest first
-	busy    bool     // it is among the codec's busy writers
 
 	joined  int64   // bytes in the tree so far
 	changed int     // leaves in it that no base has
@@ -70,10 +69,6 @@ func (w *writer) submit(b *batch, wait bool) error {
 	if wait || len(b.leaves) <= fewLeaves {
 		b.seal(w.codec, w.store, w.bases)
 	} else {
-		if !w.busy {
-			w.busy = true
-			w.codec.busy.Add(1)
-		}
 		b.done = make(chan struct{})
 		go func(c *Codec, s Store, old *bases) {
 			defer close(b.done)
@@ -84,13 +79,7 @@ func (w *writer) submit(b *batch, wait bool) error {
 	if len(w.sealing) == 1 {
 		return nil
 	}
-	return w.join(w.codec.share())
-}
-
-// share returns how many batches a writer may have in the background. Together they leave some processors free:
-// while all are busy, Go looks at its sockets only every 10 ms, and the links that send these chunks stand idle.
-func (c *Codec) share() int {
-	return min(max(1, runtime.GOMAXPROCS(0)*3/4/max(1, int(c.busy.Load()))), maxBatches)
+	return w.join(min(runtime.GOMAXPROCS(0), maxBatches))
 }
 
 // join adds the oldest batches to the tree until at most keep are left.
@@ -113,13 +102,10 @@ func (w *writer) join(keep int) error {
 	return nil
 }
 
-// end waits for any goroutines that an error left running.
-func (w *writer) end() {
+// abandon waits for the goroutines that an error left running.
+func (w *writer) abandon() {
 	for _, b := range w.sealing {
 		_ = b.wait() // the first error has been reported
-	}
-	if w.busy {
-		w.codec.busy.Add(-1)
 	}
 }
 
