@@ -52,7 +52,7 @@ func (f benchFile) WriteAt(p []byte, off int64) (int, error) {
 	return f.File.WriteAt(p, off)
 }
 
-func newBench(t *testing.T) *bench {
+func newBench(t testing.TB) *bench {
 	b := &bench{codec: content.NewCodec([32]byte{}, rand.Reader)}
 	s := must.Get(store.Open(store.Config{Disk: benchDisk{disk.Dir(t.TempDir()), b}, Rand: rand.Reader, PackFull: func() {}, SaveDue: func() {}}))
 	t.Cleanup(s.Close)
