@@ -2,9 +2,12 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -46,4 +49,23 @@ func TestAStartReadsNoLabelTwice(t *testing.T) {
 	if items := laptop.depot.listing.Items(); w.parcels() != 0 || len(items) != 3 {
 		t.Fatalf("the laptop lists %d parcels and notes, and the depot has %d parcels", len(items), w.parcels())
 	}
+}
+
+func TestAStartEndsADepotsFalseWord(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, data := n[0], n[1], random(100)
+	l := w.dial(desktop)
+	w.run(time.Second)
+	l.frozen = [lane.Count]bool{true, true}
+	w.visit(laptop, func() { laptop.put("file", data) })
+	var codec parcel.Codec
+	for frame := l.conns[lane.Urgent].Pull(); frame != nil; frame = l.conns[lane.Urgent].Pull() {
+		page := must.Get(codec.Parse(frame)).(*parcel.Listing)
+		page.Entries = slices.DeleteFunc(page.Entries, func(e parcel.Entry) bool { return !e.Note })
+		must.Get(0, l.session.Receive(lane.Urgent, codec.Append(nil, page)))
+	}
+	l.hangUp()
+	desktop.reboot()
+	w.visit(desktop)
+	desktop.wantFile("file", data)
 }

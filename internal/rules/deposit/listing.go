@@ -32,7 +32,7 @@ type Item struct {
 	removed []circle.DeviceID
 	// guest is this device, if it has read the label by a key that it was given.
 	guest circle.DeviceID
-	// stored says that it has a row, and recalled is what that has of its head, until it is read.
+	// stored says that its label has a row, and recalled is what that has, until it is read.
 	stored   bool
 	recalled *head
 }
@@ -91,7 +91,7 @@ const (
 	kept
 )
 
-// A Listing is what a depot has last said that it holds. It is only a cache.
+// A Listing is what a depot has last said that it holds. It is only a cache, and only its labels outlast the run.
 // The zero Listing is empty.
 type Listing struct {
 	Cursor      parcel.Cursor
@@ -107,9 +107,9 @@ type Listing struct {
 	byID  map[parcel.ID]*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
-	// unsaved has the items that differ from their rows. It is nil until Restore. marked says that the depot lists marks.
-	unsaved map[parcel.ID]*Item
-	marked  bool
+	// restored is set once the stored labels have been found, and forgotten has those that are to be deleted.
+	restored  bool
+	forgotten []parcel.ID
 	// unlisted has the items that are so.
 	unlisted []*Item
 	// keys has those that this device has been given, by their parcels.
@@ -164,7 +164,7 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 			it.unconfirmed = true
 		}
 	}
-	slices.SortStableFunc(page.Entries, byTime)
+	slices.SortStableFunc(page.Entries, func(a, b parcel.Entry) int { return cmp.Compare(a.Time, b.Time) })
 	for _, e := range page.Entries {
 		if it := l.put(e); !e.Gone {
 			changed = append(changed, it)
@@ -173,11 +173,10 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	if page.More {
 		return changed, nil
 	}
-	l.marked = page.Rooms != nil
 	for _, it := range l.items {
 		if it.Gone = it.Gone || it.unconfirmed; it.Gone {
 			delete(l.byID, it.ID)
-			l.noteUnsaved(it)
+			l.forget(it)
 			if gone = append(gone, it); !it.Note {
 				l.covers, l.stale = nil, true
 			}
@@ -189,8 +188,6 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	}
 	return changed, gone
 }
-
-func byTime(a, b parcel.Entry) int { return cmp.Compare(a.Time, b.Time) }
 
 func (l *Listing) put(e parcel.Entry) *Item {
 	it := l.byID[e.ID]
@@ -208,19 +205,15 @@ func (l *Listing) put(e parcel.Entry) *Item {
 	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) || l.reliable(&was) && !l.reliable(it) {
 		l.covers = nil
 	}
-	l.noteUnsaved(it)
 	l.count(it)
 	return it
 }
 
 // Read takes a parcel's label, or nil if the parcel has proved to be garbage.
 func (l *Listing) Read(it *Item, label *Label) {
-	if it.recalled == nil || label == nil {
-		l.noteUnsaved(it)
-	}
-	it.recalled = nil
 	if label == nil {
 		it.Garbage, l.covers = true, nil
+		l.forget(it)
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
