@@ -10,11 +10,15 @@ import (
 // trickle tells a depot that is slow to be read from one that is silent. The shell sets it without the lock.
 type trickle struct {
 	at       atomic.Pointer[time.Time]
+	parts    atomic.Uint64
 	unheeded atomic.Int32
 }
 
 // Arriving says that part of a frame has come.
-func (s *DepotSession) Arriving() { s.trickle.at.Store(new(s.r.cfg.Now())) }
+func (s *DepotSession) Arriving() {
+	s.trickle.at.Store(new(s.r.cfg.Now()))
+	s.trickle.parts.Add(1)
+}
 
 // Unheeded runs a wait in which this device does not read, so that the depot's silence means nothing.
 func (s *DepotSession) Unheeded(wait func()) {

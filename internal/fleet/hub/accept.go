@@ -60,6 +60,7 @@ func (s *server) accept(ctx context.Context, listener net.Listener) {
 		}
 	})
 	defer turns.close()
+	s.turns.Store(turns)
 	for {
 		raw, err := listener.Accept()
 		if err != nil {
@@ -173,7 +174,7 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	case *wire.Answer:
 		return s.relay.answer(c, circle.DeviceID(key), hello.Token)
 	case *wire.Depot:
-		depotHost{s}.serveMember(ctx, c, circle.DeviceID(key), hello.Circle)
+		depotHost{s}.servePipe(ctx, c.Pipe(), circle.DeviceID(key), hello.Circle)
 		return nil
 	case *wire.Visits:
 		depotHost{s}.serveHub(ctx, c, org.Key(key))

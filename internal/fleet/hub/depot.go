@@ -82,24 +82,31 @@ func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {
 	return wire.DialPipe(ctx, h.network, h.key, l.hub, &wire.Visits{})
 }
 
-func (h depotHost) serveMember(ctx context.Context, c *wire.Conn, device circle.DeviceID, id circle.ID) {
+// servePipe serves one lane of a member's, which has a connection of its own.
+func (h depotHost) servePipe(ctx context.Context, pipe *wire.Pipe, device circle.DeviceID, id circle.ID) {
 	h.pipes.Add(1)
 	defer h.pipes.Add(-1)
-	if c.Before5() {
+	if h.outOfFiles() { // To call the depot unavailable would say that it holds nothing.
+		pipe.Close()
+		return
+	}
+	h.serveMember(ctx, pipe, device, id)
+}
+
+func (h depotHost) serveMember(ctx context.Context, pipe *wire.Pipe, device circle.DeviceID, id circle.ID) {
+	if pipe.Before5 {
 		var done func()
 		ctx, done = h.store.probation.begin(ctx, device)
 		defer done()
-		defer context.AfterFunc(ctx, c.Close)()
+		defer context.AfterFunc(ctx, pipe.Close)()
 	}
 	switch log := h.Log(id); {
-	case h.outOfFiles(): // To call the depot unavailable would say that it holds nothing.
-		c.Pipe().Close()
-	case c.Before5() && isOutdated(h.store.dossier(id).Contact(device)):
-		h.depot.Refuse(c.Pipe(), parcel.Denied)
+	case pipe.Before5 && isOutdated(h.store.dossier(id).Contact(device)):
+		h.depot.Refuse(pipe, parcel.Denied)
 	case log.Live(device) && h.shutOut(log) != nil:
-		h.depot.Refuse(c.Pipe(), parcel.Denied)
+		h.depot.Refuse(pipe, parcel.Denied)
 	default:
-		h.depot.Serve(ctx, c.Pipe(), id, device)
+		h.depot.Serve(ctx, pipe, id, device)
 	}
 }
 

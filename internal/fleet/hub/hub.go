@@ -107,7 +107,9 @@ type server struct {
 	ready    atomic.Bool
 	devices  atomic.Int64
 	watchers atomic.Int64
-	pipes    atomic.Int64 // from devices to the depot
+	pipes    atomic.Int64 // from devices to the depot, by TCP
+	lanes    atomic.Int64 // the same by QUIC, which take no descriptor
+	turns    atomic.Pointer[turns]
 	streams  atomic.Int64 // relayed or ringing
 	overdue  atomic.Int32 // writes that have outlasted diskPatience
 	broken   breakdown
@@ -186,7 +188,7 @@ func Run(ctx context.Context, cfg Config) error {
 		parts.Go(func() { s.accept(ctx, listener) })
 		parts.Go(func() {
 			if err := s.serveUDP(ctx, listener.Addr().String()); err != nil {
-				s.log.Warn("cannot listen on UDP, so devices will come back more slowly, and more of those behind NATs will be relayed", "err", err)
+				s.log.Warn("cannot listen on UDP, so devices will come back and deposit more slowly, and more of those behind NATs will be relayed", "err", err)
 			}
 		})
 		parts.Go(func() { s.pauses.follow(ctx) })

@@ -16,7 +16,7 @@ import (
 // query is dropped gets the same answer over TCP.
 const queriesPerSecond = 4000
 
-// serveUDP answers pings and queries until ctx ends.
+// serveUDP answers pings and queries, and serves the depot by QUIC, until ctx ends.
 func (s *server) serveUDP(ctx context.Context, addr string) error {
 	var (
 		work      sync.WaitGroup
@@ -25,7 +25,8 @@ func (s *server) serveUDP(ctx context.Context, addr string) error {
 		allowance = rate.NewLimiter(queriesPerSecond, queriesPerSecond)
 	)
 	defer work.Wait()
-	return link.Reflect(ctx, s.network, addr, func(datagram []byte, send func([]byte)) {
+	port := link.LaneServer{Key: s.key, Busy: s.busyForLanes, Accept: func(l *link.Lanes, known func()) { depotHost{s}.serveLanes(ctx, l, known) }}
+	port.Datagram = func(datagram []byte, send func([]byte)) {
 		if s.unlisted() != nil || !allowance.Allow() {
 			return
 		}
@@ -45,7 +46,8 @@ func (s *server) serveUDP(ctx context.Context, addr string) error {
 				}
 			}
 		})
-	})
+	}
+	return port.Serve(ctx, s.network, addr)
 }
 
 // reply asks the keepers, and answers a member. Anyone else is told nothing.

@@ -98,6 +98,16 @@ func (c *control) silent() bool {
 	return c.flight > 0 && monotime.Since(cmp.Or(c.paired, c.awaiting.Add(congestion.AckDelay))) > c.model.Overdue()
 }
 
+// unanswered returns how long there has been a flight and no acknowledgement.
+func (c *control) unanswered() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.flight == 0 {
+		return 0
+	}
+	return monotime.Since(c.awaiting)
+}
+
 func (c *control) progress() progress {
 	c.mu.Lock()
 	defer c.mu.Unlock()

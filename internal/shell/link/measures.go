@@ -1,6 +1,7 @@
 package link
 
 import (
+	"net"
 	"time"
 
 	"lockbox/internal/rules/congestion"
@@ -70,7 +71,26 @@ func (c *Conn) Silent() bool {
 
 // Moved says that the device is on another network, so that new connections do not
 // start at the last one's rate.
-func (e *Endpoint) Moved() { e.uplink.Forget() }
+func (e *Endpoint) Moved() {
+	e.uplink.Forget()
+	e.paths.forget()
+}
+
+// Signs is a count that changes while data gets through on a TCP connection, in either direction. A few
+// heartbeats do not change it, since the kernel of a paused process takes those too. Only Linux tells.
+func Signs(c net.Conn) uint64 {
+	kernel := askKernel(c)
+	return kernel.acked/leastSegment + uint64(kernel.segments)
+}
+
+// Unanswered is that of Lanes, for a TCP connection. Only Linux tells, and only once it has sent a packet again.
+func Unanswered(c net.Conn) (silence, rtt time.Duration) {
+	kernel := askKernel(c)
+	if !kernel.resending {
+		return 0, kernel.rtt
+	}
+	return kernel.quiet, kernel.rtt
+}
 
 // tcpState is what the kernel knows of a TCP connection.
 type tcpState struct {
@@ -78,8 +98,10 @@ type tcpState struct {
 	rtt      time.Duration
 	rate     int
 	acked    uint64        // bytes, in all
+	segments uint32        // of data that have come, in any order
 	quiet    time.Duration // since any packet came
 	// headless says that some bytes have come, but not the first.
-	headless bool
-	over     bool // either end has closed it
+	headless  bool
+	resending bool // after a timeout
+	over      bool // either end has closed it
 }

@@ -2,9 +2,7 @@ package link
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -78,25 +76,6 @@ func answerPings(read func([]byte) (int, net.Addr, error), write func([]byte, ne
 // A DatagramHandler takes what Endpoint.Send has sent. It must neither block nor keep
 // the bytes, and may call reply later.
 type DatagramHandler func(datagram []byte, reply func([]byte))
-
-// Reflect answers pings at addr until ctx ends, so that devices behind a NAT can
-// learn where they appear to be, and passes on their datagrams. On a network without
-// UDP it does nothing.
-func Reflect(ctx context.Context, network Network, addr string, handle DatagramHandler) error {
-	packets, ok := network.(PacketNetwork)
-	if !ok {
-		return nil
-	}
-	socket, err := packets.ListenPacket(addr)
-	if err != nil {
-		return err
-	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	for !errors.Is(err, net.ErrClosed) { // Windows fails a read for an oversized packet
-		err = answerPings(socket.ReadFrom, socket.WriteTo, func(pingPacket) {}, handle)
-	}
-	return nil
-}
 
 type pinger struct {
 	nonce uint64

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/apernet/quic-go"
+	"github.com/apernet/quic-go/monotime"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/congestion"
@@ -30,23 +31,32 @@ type quicCarrier struct {
 }
 
 func (e *Endpoint) adopt(conn *quic.Conn) (*Conn, [32]byte, error) {
+	q, err := newQUICCarrier(conn, &e.uplink, e.zero, e.down)
+	if err != nil {
+		return nil, [32]byte{}, err
+	}
+	return newConn(q, false, e.up, e.down), peerKey(conn.ConnectionState().TLS), nil
+}
+
+// newQUICCarrier takes over a connection. zero is that of the uplink's clock.
+func newQUICCarrier(conn *quic.Conn, uplink *congestion.Uplink, zero monotime.Time, down *Limit) (*quicCarrier, error) {
 	q := &quicCarrier{Conn: conn, remote: conn.RemoteAddr(), opened: make(chan struct{})}
 	for l := range lane.Count {
 		out, err := conn.OpenUniStream()
 		if err != nil {
 			q.reset()
-			return nil, [32]byte{}, err
+			return nil, err
 		}
 		out.SetPriority(int8(l), false)
 		q.out[l] = out
 	}
-	q.control = newControl(&e.uplink, e.zero, conn.ConnectionStats().MinRTT, func() { q.keepControl(); q.probe() }, func() { q.urgent.Resend() })
-	q.urgent = fec.New(q.out[lane.Urgent], q, e.down.within(2*MaxFrame))
+	q.control = newControl(uplink, zero, conn.ConnectionStats().MinRTT, func() { q.keepControl(); q.probe() }, func() { q.urgent.Resend() })
+	q.urgent = fec.New(q.out[lane.Urgent], q, down.within(2*MaxFrame))
 	q.out[lane.Urgent] = q.urgent
 	conn.SetCongestionControl(q.control)
 	go q.urgent.Follow(func() (io.Reader, error) { defer close(q.opened); return q.accept() })
 	go q.takeDatagrams()
-	return newConn(q, false, e.up, e.down), peerKey(conn.ConnectionState().TLS), nil
+	return q, nil
 }
 
 // keepControl puts our congestion control back after the peer's address has changed, since the
@@ -83,7 +93,7 @@ func (q *quicCarrier) Hurry(n int) {
 }
 
 // accept returns the peer's next stream. It ends with the connection, as do the
-// goroutines of adopt.
+// goroutines of newQUICCarrier.
 func (q *quicCarrier) accept() (io.Reader, error) { return q.AcceptUniStream(context.Background()) }
 
 func (q *quicCarrier) takeDatagrams() {
@@ -92,8 +102,9 @@ func (q *quicCarrier) takeDatagrams() {
 		datagram, err := q.ReceiveDatagram(context.Background())
 		if err != nil {
 			return
+		} else if len(datagram) > 0 && datagram[0] != knockMark {
+			q.urgent.Take(datagram)
 		}
-		q.urgent.Take(datagram)
 	}
 }
 

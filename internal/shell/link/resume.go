@@ -14,6 +14,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"lockbox/internal/base/must"
 )
@@ -46,39 +47,55 @@ type ticketUse struct {
 	tickets *Tickets
 	server  [32]byte
 	taken   *tls.ClientSessionState
-	proved  bool // the server is the one that was expected
+	proved  atomic.Bool // the server is the one that was expected
 }
 
 func (u *ticketUse) Get(string) (*tls.ClientSessionState, bool) { return u.taken, u.taken != nil }
 
+// Put is called only after the handshake, in which the server has proved that it holds its key.
 func (u *ticketUse) Put(_ string, ticket *tls.ClientSessionState) {
-	if ticket != nil && u.proved {
+	if ticket != nil && u.proved.Load() {
 		u.tickets.change(u.server, func(kept []*tls.ClientSessionState) []*tls.ClientSessionState {
 			return append(kept[max(0, len(kept)+1-ticketsKept):], ticket)
 		})
 	}
 }
 
-// Client is ClientOf for one that comes often, and is Patient. It resumes if it has a ticket from the
-// server that it expects. The caller must still check the key. It calls held at each Hold.
-func (t *Tickets) Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, host string, server [32]byte, held func(), protos ...string) (*tls.Conn, [32]byte, error) {
-	use := &ticketUse{tickets: t, server: server}
+// forget drops the server's tickets, and returns ErrStaleTicket.
+func (u *ticketUse) forget() error {
+	u.tickets.change(u.server, func([]*tls.ClientSessionState) []*tls.ClientSessionState { return nil })
+	return ErrStaleTicket
+}
+
+// offer has one handshake resume, if there is a ticket from that server, and keep those that it is given.
+func (t *Tickets) offer(cfg *tls.Config, server [32]byte) *ticketUse {
+	use, verify := &ticketUse{tickets: t, server: server}, cfg.VerifyConnection
 	t.change(server, func(kept []*tls.ClientSessionState) []*tls.ClientSessionState {
 		if last := len(kept) - 1; last >= 0 {
 			use.taken, kept = kept[last], kept[:last]
 		}
 		return kept
 	})
-	cfg := config(key, append(slices.Clip(protos), Patient)...)
 	cfg.SessionTicketsDisabled, cfg.ClientSessionCache = false, use
+	cfg.VerifyConnection = func(s tls.ConnectionState) error {
+		err := verify(s)
+		use.proved.Store(err == nil && peerKey(s) == server)
+		return err
+	}
 	if use.taken != nil {
 		cfg.CurvePreferences = []tls.CurveID{tls.CurveP256}
 	}
+	return use
+}
+
+// Client is ClientOf for one that comes often, and is Patient. It resumes if it has a ticket from the
+// server that it expects. The caller must still check the key. It calls held at each Hold.
+func (t *Tickets) Client(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, host string, server [32]byte, held func(), protos ...string) (*tls.Conn, [32]byte, error) {
+	cfg := config(key, append(slices.Clip(protos), Patient)...)
+	use := t.offer(cfg, server)
 	c, peer, err := client(ctx, raw, cfg, host, held)
-	use.proved = err == nil && peer == server // Tickets come with later reads.
 	if use.taken != nil && (errors.Is(err, ErrNotLockbox) || errors.Is(err, errClassical)) {
-		t.change(server, func([]*tls.ClientSessionState) []*tls.ClientSessionState { return nil })
-		err = ErrStaleTicket
+		err = use.forget()
 	}
 	return c, peer, err
 }

@@ -26,6 +26,8 @@ const (
 	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
 	ProtoHub    = "lockbox-hub/5"
+	// ProtoDepot is a conversation of ProtoHub's with a depot, over QUIC.
+	ProtoDepot = "lockbox-depot/5"
 	// ProtoHub4 lacks the list of outdated members.
 	ProtoHub4 = "lockbox-hub/4"
 	// ProtoHub3 also lacks leases, standing orders and the proofs for unlocking.

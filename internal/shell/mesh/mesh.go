@@ -328,6 +328,9 @@ func (m *Mesh) SendDatagram() func(netip.AddrPort, []byte) {
 	return m.port.udp.Send
 }
 
+// UDP returns the device's UDP port, or nil if it has none.
+func (m *Mesh) UDP() *link.Endpoint { return m.port.udp }
+
 // Accept takes a connection that a hub relays from another device.
 func (m *Mesh) Accept(raw net.Conn) {
 	m.mu.Lock()

@@ -129,7 +129,11 @@ func (s *Source) hasRoom() bool {
 }
 
 // AddSource starts to use a source.
-func (x *Fetcher) AddSource(s *Source) { s.window, x.sources = startWindow, append(x.sources, s) }
+func (x *Fetcher) AddSource(s *Source) {
+	// On a long path the window would take a second to grow, and a waking may last only a few.
+	const usualTrip = 40 * time.Millisecond
+	s.window, x.sources = startWindow*int(min(max(s.latency()/usualTrip, 1), 4)), append(x.sources, s)
+}
 
 // RemoveSource hands what a source was asked for to the others.
 func (x *Fetcher) RemoveSource(s *Source) {

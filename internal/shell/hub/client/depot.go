@@ -2,6 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
@@ -9,10 +15,143 @@ import (
 	"lockbox/internal/shell/link"
 )
 
-// DialDepot opens one lane to the depot of one of the Keepers. ctx bounds only the dialling.
+const (
+	// quicLead is the least that QUIC has to itself, unless it failed last time. It covers a first packet that is lost.
+	quicLead = 300 * time.Millisecond
+	// closeBy is the round trip below which a hub is on the same LAN, where TCP is as quick and costs less.
+	closeBy = 2 * time.Millisecond
+	// A path may pass QUIC's handshake and then drop it. After two such ends within udpRelapse, UDP is left alone for udpRest.
+	udpRelapse, udpRest = time.Minute, 10 * time.Minute
+)
+
+var errNoQUIC = errors.New("TCP is the better way to that hub")
+
+// udpWays has how QUIC has lately fared with each hub.
+type udpWays struct {
+	mu sync.Mutex
+	to map[org.Key]udpWay
+}
+
+type udpWay struct {
+	took     time.Duration // the last handshake
+	failed   bool
+	silentAt time.Time
+	restsTo  time.Time
+}
+
+func (u *udpWays) change(hub org.Hub, f func(*udpWay)) udpWay {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.to == nil {
+		u.to = map[org.Key]udpWay{}
+	}
+	way := u.to[hub.Key]
+	f(&way)
+	u.to[hub.Key] = way
+	return way
+}
+
+func (u *udpWays) of(hub org.Hub) udpWay { return u.change(hub, func(*udpWay) {}) }
+
+// lead is how long TCP waits. With none, QUIC still wins wherever it works, since it takes half the round trips.
+func (w udpWay) lead() time.Duration {
+	if w.failed {
+		return 0
+	}
+	return min(quicLead+w.took, time.Second)
+}
+
+// FellSilent says that a keeper's depot has stopped answering by QUIC.
+func (c *Client) FellSilent(keeper org.Hub) {
+	c.udp.change(keeper, func(w *udpWay) {
+		if time.Since(w.silentAt) < udpRelapse {
+			w.restsTo = time.Now().Add(udpRest)
+		}
+		w.silentAt, w.failed = time.Now(), true
+	})
+}
+
+// DialDepot connects to the depot of one of the Keepers, by QUIC or else by TCP. ctx bounds only the dialling.
 // For a hub that is too old to have a depot, the error is a *parcel.Refusal.
 func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return firstPipe(ctx, c.udp.of(keeper).lead(),
+		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
+		func(ctx context.Context) (*wire.Pipe, error) {
+			pipe, err := c.DialDepotByTCP(ctx, keeper)
+			if timeout, ok := errors.AsType[net.Error](err); err != nil && (!ok || !timeout.Timeout()) {
+				cancel() // The hub is down, and UDP would show that only by its silence.
+			}
+			return pipe, err
+		})
+}
+
+// DialDepotByTCP opens one lane.
+func (c *Client) DialDepotByTCP(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	ctx, renew, cancel := pace.WithPatience(ctx, wire.Silence)
 	defer cancel()
 	return c.regular.DialPipe(ctx, keeper, func() { renew(link.HoldPatience) }, &wire.Depot{Circle: c.cfg.Circle})
+}
+
+// DialDepotByQUIC opens both lanes. It fails if TCP is known to be better.
+func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
+	way := c.udp.of(keeper)
+	if c.cfg.UDP == nil || time.Now().Before(way.restsTo) {
+		return nil, errNoQUIC
+	}
+	places, err := resolve(ctx, keeper.Addr)
+	if err != nil || len(places) == 0 || slices.ContainsFunc(places, func(p netip.AddrPort) bool { return p.Addr().IsLoopback() }) {
+		return nil, errors.Join(errNoQUIC, err)
+	}
+	var dials []pipeDial
+	for _, place := range places {
+		dials = append(dials, func(ctx context.Context) (*wire.Pipe, error) {
+			pipe, rtt, err := wire.DialLanes(ctx, c.cfg.UDP, place, keeper, &wire.Depot{Circle: c.cfg.Circle})
+			if err == nil && rtt < closeBy {
+				pipe.Reset()
+				return nil, errNoQUIC
+			}
+			return pipe, err
+		})
+	}
+	began := time.Now()
+	pipe, err := firstPipe(ctx, way.lead()/2, dials...)
+	c.udp.change(keeper, func(w *udpWay) { w.took, w.failed = time.Since(began), err != nil })
+	return pipe, err
+}
+
+type pipeDial func(context.Context) (*wire.Pipe, error)
+
+// firstPipe starts each dial once the one before has failed or had its lead. It returns the
+// first pipe, or the last dial's error, once all have returned.
+func firstPipe(ctx context.Context, lead time.Duration, dials ...pipeDial) (*wire.Pipe, error) {
+	if len(dials) == 1 {
+		return dials[0](ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	leading, endLead := context.WithTimeout(ctx, lead)
+	defer endLead()
+	early := make(chan *wire.Pipe)
+	go func() {
+		pipe, err := dials[0](ctx)
+		if err == nil {
+			cancel()
+		}
+		endLead()
+		early <- pipe
+	}()
+	<-leading.Done()
+	late, err := firstPipe(ctx, lead, dials[1:]...)
+	if err == nil {
+		cancel()
+	}
+	pipe := <-early
+	if pipe == nil {
+		return late, err
+	} else if late != nil {
+		late.Reset()
+	}
+	return pipe, nil
 }

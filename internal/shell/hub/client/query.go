@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )
@@ -26,6 +26,7 @@ var (
 
 // A query is one that awaits its reply.
 type query struct {
+	hub      org.Hub
 	exchange *wire.Exchange
 	reply    chan *wire.Reply
 	ctx      context.Context
@@ -33,16 +34,16 @@ type query struct {
 	send     func()
 }
 
-// Query sends one datagram to the circle's nth keeper, and merges the records that come
+// Query sends one datagram to the circle's nth nearest keeper, and merges the records that come
 // back. It returns the heads of the hub's log after it had asked the other keepers. A
 // datagram that is lost shows only as the end of ctx. If a recent call still awaits that
 // keeper, its datagram is sent again instead, and this call fails.
 func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) {
-	hubs := keepers.Of(c.Hubs(), c.cfg.Circle)
+	hubs := c.Keepers()
 	if c.cfg.SendDatagram == nil || nth >= len(hubs) {
 		return nil, errNoQuery
 	}
-	if q := c.lastQuery[nth].Load(); q != nil && q.ctx.Err() == nil && time.Since(q.made) < repeatFor {
+	if q := c.lastQuery[nth].Load(); q != nil && q.hub.Is(hubs[nth]) && q.ctx.Err() == nil && time.Since(q.made) < repeatFor {
 		q.send()
 		return nil, errRepeated
 	}
@@ -56,7 +57,7 @@ func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) 
 	if err != nil {
 		return nil, err
 	}
-	id, q := wire.QueryIDOf(datagram), &query{exchange: exchange, reply: make(chan *wire.Reply, 1), ctx: ctx, made: time.Now()}
+	id, q := wire.QueryIDOf(datagram), &query{hub: hubs[nth], exchange: exchange, reply: make(chan *wire.Reply, 1), ctx: ctx, made: time.Now()}
 	q.send = func() {
 		for _, place := range places {
 			c.cfg.SendDatagram(place, datagram)

@@ -45,15 +45,18 @@ type Pipe struct {
 	Before5 bool
 	// Arriving, if set before Receive, is called as each part of a frame comes.
 	Arriving func()
+	// Bulk is the bulk lane of a connection by QUIC, whose urgent lane this is. Closing either closes both.
+	Bulk *Pipe
 
-	stream  Stream
+	duct    duct
 	dialled bool
 	turn    chan struct{} // full while a frame is being written
 	closed  chan struct{}
 	closing sync.Once
 
-	used, heard, reading, silent atomic.Bool
-	sent                         atomic.Pointer[time.Time]
+	used, heard, reading atomic.Bool
+	silent               *atomic.Bool // both lanes of one connection share it
+	sent                 atomic.Pointer[time.Time]
 }
 
 // DialPipe connects to a hub and sends a hello, without waiting for anything more.
@@ -70,15 +73,20 @@ func (d dial) pipe(ctx context.Context, hello Message) (*Pipe, error) {
 		return nil, fmt.Errorf("hub %s: %w", d.hub.Addr, &parcel.Refusal{Code: parcel.Unavailable})
 	}
 	c.Write(0, hello)
-	p := c.Pipe()
-	p.Hub, p.dialled = d.hub, true
+	return newPipe(tcpDuct{c.Stream(), 0}, c.Before5()).dialledTo(d.hub), nil
+}
+
+func (p *Pipe) dialledTo(hub org.Hub) *Pipe {
+	p.Hub, p.dialled = hub, true
 	go p.beat()
-	return p, nil
+	return p
 }
 
 // Pipe gives up a connection that a hub has accepted. Nothing may be queued on it.
-func (c *Conn) Pipe() *Pipe {
-	p := &Pipe{Before5: c.Before5(), stream: c.Stream(), turn: make(chan struct{}, 1), closed: make(chan struct{})}
+func (c *Conn) Pipe() *Pipe { return newPipe(tcpDuct{c.Stream(), pipePatience}, c.Before5()) }
+
+func newPipe(under duct, before5 bool) *Pipe {
+	p := &Pipe{Before5: before5, duct: under, turn: make(chan struct{}, 1), closed: make(chan struct{}), silent: new(atomic.Bool)}
 	p.sent.Store(new(time.Now()))
 	return p
 }
@@ -87,7 +95,7 @@ func (c *Conn) Pipe() *Pipe {
 func (p *Pipe) Send(frame []byte) error {
 	p.turn <- struct{}{}
 	p.used.Store(true)
-	return p.endTurn(link.WriteFrame(pipeEnd{p}, frame))
+	return p.endTurn(link.WriteFrame(p.duct, frame))
 }
 
 // A Batch is frames that leave in one write.
@@ -117,7 +125,7 @@ func (p *Pipe) SendBatch(b *Batch) error {
 	}
 	p.turn <- struct{}{}
 	p.used.Store(true)
-	_, err := pipeEnd{p}.Write(b.data)
+	_, err := p.duct.Write(b.data)
 	b.data = b.data[:0]
 	return p.endTurn(err)
 }
@@ -131,11 +139,15 @@ func (p *Pipe) endTurn(err error) error {
 	return err
 }
 
-// ping sends an empty frame, unless another is on its way. It does not block.
-func (p *Pipe) ping() {
+// Ping asks the other end for a sign of life, unless a frame is on its way. It does not block.
+func (p *Pipe) Ping() {
+	if d, ok := p.duct.(quicDuct); ok {
+		go d.lanes.Knock()
+		return
+	}
 	select {
 	case p.turn <- struct{}{}:
-		go func() { _ = p.endTurn(link.WriteFrame(pipeEnd{p}, nil)) }() // Failure shows as a failed Receive.
+		go func() { _ = p.endTurn(link.WriteFrame(p.duct, nil)) }() // Failure shows as a failed Receive.
 	default:
 	}
 }
@@ -157,29 +169,18 @@ func (p *Pipe) Receive(buf []byte) ([]byte, error) {
 
 type pipeEnd struct{ *Pipe }
 
-// Read answers any bytes, so that a heartbeat need not get past a large frame on a slow link.
 // beatLen is the length of an empty frame, which shows only that the other end is alive.
 const beatLen = 4
 
+// Read answers any bytes on TCP, so that a heartbeat need not get past a large frame on a slow link. QUIC does so by itself.
 func (p pipeEnd) Read(b []byte) (int, error) {
-	if !p.dialled {
-		_ = p.stream.SetReadDeadline(time.Now().Add(pipePatience)) // A closed connection fails the read too.
-	}
-	n, err := link.ReadWhole(p.stream.Conn, b)
+	n, err := p.duct.Read(b)
 	if n > beatLen && p.Arriving != nil {
 		p.Arriving()
 	}
-	if p.heard.Store(true); err == nil && !p.dialled && time.Since(*p.sent.Load()) > BeatEvery/2 {
-		p.ping()
-	}
-	return n, err
-}
-
-func (p pipeEnd) Write(b []byte) (n int, err error) {
-	var step int
-	for ; err == nil && n < len(b); n += step {
-		_ = p.stream.SetWriteDeadline(time.Now().Add(pipePatience))
-		step, err = link.WriteWhole(p.stream.Conn, b[n:min(len(b), n+writeStep)])
+	p.heard.Store(true)
+	if _, tcp := p.duct.(tcpDuct); tcp && err == nil && !p.dialled && time.Since(*p.sent.Load()) > BeatEvery/2 {
+		p.Ping()
 	}
 	return n, err
 }
@@ -187,16 +188,18 @@ func (p pipeEnd) Write(b []byte) (n int, err error) {
 func (p *Pipe) beat() {
 	ticker := time.NewTicker(BeatEvery)
 	defer ticker.Stop()
-	for idle, missed := 0, 0; ; idle++ {
+	for idle, missed, signs := 0, 0, p.duct.signs(); ; idle++ {
 		select {
 		case <-ticker.C:
 		case <-p.closed:
 			return
 		}
-		if p.used.Swap(false) {
+		if used := p.used.Swap(false); used || p.Bulk != nil && p.Bulk.used.Swap(false) {
 			idle = 0
 		}
-		if p.heard.Swap(false) || !p.reading.Load() {
+		before := signs
+		signs = p.duct.signs()
+		if p.heard.Swap(false) || !p.reading.Load() || signs != before {
 			missed = 0
 		}
 		if missed == missedBeats {
@@ -204,19 +207,23 @@ func (p *Pipe) beat() {
 			p.Reset()
 		} else if missed > 0 || idle < restBeats || idle%restBeats == 0 {
 			missed++
-			p.ping()
+			p.Ping()
 		}
 	}
 }
 
-// Close does not block, and lets what has been sent arrive. It may be called more than once.
+// Unanswered returns how long what has been sent has gone with none of it acknowledged, and the
+// recent round trip. A hub that is only busy still acknowledges. Over TCP only Linux tells.
+func (p *Pipe) Unanswered() (silence, rtt time.Duration) { return p.duct.unanswered() }
+
+// Close does not block, and on TCP lets what has been sent arrive. It may be called more than once.
 func (p *Pipe) Close() {
 	p.closing.Do(func() { close(p.closed) })
-	_ = p.stream.Close()
+	p.duct.close()
 }
 
 // Reset is Close that discards what has not left yet.
 func (p *Pipe) Reset() {
-	link.Reset(p.stream)
+	p.duct.reset()
 	p.Close()
 }

@@ -1,0 +1,43 @@
+package hub
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/shell/link"
+)
+
+// busyForLanes reports whether to refuse a QUIC connection. Its handshake cannot wait for a turn, so
+// in a storm the device is sent to TCP, where evictions go first.
+func (s *server) busyForLanes() bool {
+	turns := s.turns.Load()
+	return turns == nil || turns.mayWait() || s.lanes.Load() >= int64(s.limits.Devices)
+}
+
+// serveLanes holds a conversation on each lane that a device uses. The first to end ends the other.
+func (h depotHost) serveLanes(ctx context.Context, l *link.Lanes, known func()) {
+	h.metrics.handshakes.Add(1)
+	h.lanes.Add(1)
+	defer h.lanes.Add(-1)
+	late := time.AfterFunc(helloTimeout, l.Reset)
+	pipe, id, err := wire.AcceptLanes(l)
+	if !late.Stop() || err != nil || h.personal != nil && !h.personal.allows(&wire.Depot{Circle: id}) {
+		return
+	}
+	device := circle.DeviceID(l.Peer)
+	if h.Log(id).Live(device) {
+		known()
+	}
+	var bulk sync.WaitGroup
+	defer bulk.Wait()
+	bulk.Go(func() {
+		if l.AwaitBulk() == nil {
+			h.serveMember(ctx, pipe.Bulk, device, id)
+		}
+	})
+	defer l.Reset()
+	h.serveMember(ctx, pipe, device, id)
+}
