@@ -14,9 +14,13 @@ const quietDepot, handOverTime = time.Second, 5 * time.Second
 
 // follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
 // from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
-func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
+// A keeper that stands in for a late one is left too, if the device's hub proves not to have gone.
+func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub, standsIn bool) {
 	var movedAt time.Time
 	var again <-chan time.Time
+	if standsIn {
+		again = time.After(handOverTime)
+	}
 	for ctx.Err() == nil {
 		select {
 		case <-c.attached:

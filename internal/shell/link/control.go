@@ -33,7 +33,9 @@ type control struct {
 	datagrams int           // in QUIC's queue
 	awaiting  monotime.Time // since when there has been a flight and no ack
 	paired    monotime.Time // since when it has had two packets, which are acknowledged at once; or 0
-	backlog   backlog
+	// owed is awaiting, or 0, but goes on when QUIC writes off a whole flight to probe the path.
+	owed    monotime.Time
+	backlog backlog
 
 	// prober sends a probe into a silent path, in case QUIC has nothing else to send. QUIC's
 	// own probes double their waits, which would outlast a gap.
@@ -102,10 +104,10 @@ func (c *control) silent() bool {
 func (c *control) unanswered() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.flight == 0 {
+	if c.flight == 0 || c.owed == 0 {
 		return 0
 	}
-	return monotime.Since(c.awaiting)
+	return monotime.Since(c.owed)
 }
 
 func (c *control) progress() progress {
@@ -140,6 +142,7 @@ func (c *control) OnPacketSent(now monotime.Time, flight quiccc.ByteCount, numbe
 	} else if c.paired == 0 {
 		c.paired = now
 	}
+	c.owed = cmp.Or(c.owed, now)
 	if len(c.sent) == 0 {
 		c.first = number
 	}
@@ -176,6 +179,10 @@ func (c *control) OnCongestionEventEx(flight quiccc.ByteCount, now monotime.Time
 		}
 		if c.awaiting, c.paired = now, 0; c.flight > maxPacket {
 			c.paired = now
+		}
+		c.owed = 0
+		if c.flight > 0 {
+			c.owed = now
 		}
 		if p, known := c.find(newest); known {
 			ack.Newest, ack.Flight = p, int(c.flight)

@@ -26,32 +26,43 @@ const (
 
 var errNoQUIC = errors.New("TCP is the better way to that hub")
 
-// udpWays has how QUIC has lately fared with each hub.
+// udpWays has how QUIC has lately fared.
 type udpWays struct {
 	mu sync.Mutex
 	to map[org.Key]udpWay
+	// silentAt is when a hub last fell silent on it.
+	silentAt, restsTo time.Time
 }
 
+// A udpWay is how the last handshake with one hub went.
 type udpWay struct {
-	took     time.Duration // the last handshake
-	failed   bool
-	silentAt time.Time
-	restsTo  time.Time
+	took   time.Duration
+	failed bool
 }
 
-func (u *udpWays) change(hub org.Hub, f func(*udpWay)) udpWay {
+func (u *udpWays) of(hub org.Hub) (_ udpWay, rests bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.to[hub.Key], time.Now().Before(u.restsTo)
+}
+
+func (u *udpWays) note(hub org.Hub, way udpWay) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.to == nil {
 		u.to = map[org.Key]udpWay{}
 	}
-	way := u.to[hub.Key]
-	f(&way)
 	u.to[hub.Key] = way
-	return way
 }
 
-func (u *udpWays) of(hub org.Hub) udpWay { return u.change(hub, func(*udpWay) {}) }
+func (u *udpWays) noteSilence() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if time.Since(u.silentAt) < udpRelapse {
+		u.restsTo = time.Now().Add(udpRest)
+	}
+	u.silentAt = time.Now()
+}
 
 // lead is how long TCP waits. With none, QUIC still wins wherever it works, since it takes half the round trips.
 func (w udpWay) lead() time.Duration {
@@ -61,14 +72,36 @@ func (w udpWay) lead() time.Duration {
 	return min(quicLead+w.took, time.Second)
 }
 
-// FellSilent says that a keeper's depot has stopped answering by QUIC.
-func (c *Client) FellSilent(keeper org.Hub) {
-	c.udp.change(keeper, func(w *udpWay) {
-		if time.Since(w.silentAt) < udpRelapse {
-			w.restsTo = time.Now().Add(udpRest)
-		}
-		w.silentAt, w.failed = time.Now(), true
-	})
+// FellSilent says that a keeper has stopped answering on a pipe. If that is the device's own hub, another is
+// looked for at once.
+func (c *Client) FellSilent(pipe *wire.Pipe) {
+	c.mu.Lock()
+	a := c.current
+	c.mu.Unlock()
+	if a != nil && a.hub.Is(pipe.Hub) && !a.conn.Version1() {
+		a.silence.Reset(0)
+	}
+	if pipe.Bulk != nil {
+		c.udp.noteSilence()
+	}
+}
+
+// MissedQUIC reports whether QUIC may have lost to TCP by chance: it has not been refused, and nor has it run out of time.
+func (c *Client) MissedQUIC(keeper org.Hub) bool {
+	way, _ := c.udp.of(keeper)
+	return !way.failed
+}
+
+// DialAnyDepot is DialDepot for the first of some keepers to answer. Each has a lead over the next.
+func (c *Client) DialAnyDepot(ctx context.Context, keepers []org.Hub) (*wire.Pipe, error) {
+	if len(keepers) == 0 {
+		return nil, ErrNoHub
+	}
+	var dials []pipeDial
+	for _, keeper := range keepers {
+		dials = append(dials, func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepot(ctx, keeper) })
+	}
+	return firstPipe(ctx, 2*quicLead, dials...)
 }
 
 // DialDepot connects to the depot of one of the Keepers, by QUIC or else by TCP. ctx bounds only the dialling.
@@ -76,7 +109,8 @@ func (c *Client) FellSilent(keeper org.Hub) {
 func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return firstPipe(ctx, c.udp.of(keeper).lead(),
+	way, _ := c.udp.of(keeper)
+	return firstPipe(ctx, way.lead(),
 		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
 		func(ctx context.Context) (*wire.Pipe, error) {
 			pipe, err := c.DialDepotByTCP(ctx, keeper)
@@ -96,8 +130,8 @@ func (c *Client) DialDepotByTCP(ctx context.Context, keeper org.Hub) (*wire.Pipe
 
 // DialDepotByQUIC opens both lanes. It fails if TCP is known to be better.
 func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
-	way := c.udp.of(keeper)
-	if c.cfg.UDP == nil || time.Now().Before(way.restsTo) {
+	way, rests := c.udp.of(keeper)
+	if c.cfg.UDP == nil || rests {
 		return nil, errNoQUIC
 	}
 	places, err := resolve(ctx, keeper.Addr)
@@ -117,7 +151,9 @@ func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pip
 	}
 	began := time.Now()
 	pipe, err := firstPipe(ctx, way.lead()/2, dials...)
-	c.udp.change(keeper, func(w *udpWay) { w.took, w.failed = time.Since(began), err != nil })
+	if !errors.Is(err, context.Canceled) {
+		c.udp.note(keeper, udpWay{took: time.Since(began), failed: err != nil})
+	}
 	return pipe, err
 }
 
@@ -126,7 +162,9 @@ type pipeDial func(context.Context) (*wire.Pipe, error)
 // firstPipe starts each dial once the one before has failed or had its lead. It returns the
 // first pipe, or the last dial's error, once all have returned.
 func firstPipe(ctx context.Context, lead time.Duration, dials ...pipeDial) (*wire.Pipe, error) {
-	if len(dials) == 1 {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	} else if len(dials) == 1 {
 		return dials[0](ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)

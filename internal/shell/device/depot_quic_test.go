@@ -1,0 +1,163 @@
+package device
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lockbox/internal/replica"
+)
+
+// isOpenQUIC tells a packet of a QUIC connection that has shaken hands from all others.
+func isOpenQUIC(packet []byte) bool { return packet[0]&0xc0 == 0x40 }
+
+func isHandshake(packet []byte) bool { return packet[0]&0x80 != 0 }
+
+// filterUDP lets only some datagrams pass between devices and hubs. It returns a count of the bytes that reach hubs.
+func (c *campus) filterUDP(passes func(packet []byte) bool) *atomic.Int64 {
+	var reached atomic.Int64
+	c.tap.Store(new(func(packet []byte, from, to netip.AddrPort) bool {
+		ok := !c.isHub(from) && !c.isHub(to) || passes(packet)
+		if ok && c.isHub(to) {
+			reached.Add(int64(len(packet)))
+		}
+		return ok
+	}))
+	return &reached
+}
+
+func TestLostPacketsCostADepositNoRoundTrip(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		const size = 900_000
+		a, _ := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		var packets atomic.Int64
+		byUDP := c.filterUDP(func([]byte) bool { return packets.Add(1)%200 != 0 })
+		var took []time.Duration
+		for range 5 {
+			time.Sleep(time.Second)
+			took = append(took, c.deposit(a, size))
+		}
+		c.atMost("a deposit", median(took), campusLink.Floor(size)*13/10)
+		if byUDP.Load() < 5*size {
+			c.t.Errorf("only %d bytes went by UDP", byUDP.Load())
+		}
+	})
+}
+
+func TestADepotIsReachedByTCPWhileUDPFails(t *testing.T) {
+	for name, passes := range map[string]func([]byte) bool{
+		"blocked": func([]byte) bool { return false },
+		// A hub of 0.3.1 answers pings and queries, and ignores the rest.
+		"no QUIC":         func(packet []byte) bool { return packet[0] == 0 },
+		"only handshakes": func(packet []byte) bool { return !isOpenQUIC(packet) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onCampus(t, 2, func(c *campus) {
+				const size = 3_000_000
+				a, b := c.nodes[0], c.nodes[1].down()
+				time.Sleep(10 * time.Second)
+				c.filterUDP(passes)
+				c.atMost("a deposit as UDP fails", c.deposit(a, noteSize), 3*time.Second)
+				time.Sleep(time.Minute)
+				a.Woke()
+				c.atMost("a large one after a sleep", c.deposit(a, size), time.Second)
+				a.put("f", "by TCP", replica.Deposited)
+
+				byUDP := c.filterUDP(func([]byte) bool { return true })
+				time.Sleep(20 * time.Minute)
+				byUDP.Store(0)
+				if c.deposit(a, size); byUDP.Load() < size {
+					c.t.Errorf("only %d bytes went by UDP once it worked again", byUDP.Load())
+				}
+				a.down()
+				c.filterUDP(passes)
+				b.up().check(b.Files().Sync(b.ctx(), replica.Synced, 0))
+				b.reads("f", "by TCP")
+			})
+		})
+	}
+}
+
+func TestACallMovesToQUICAfterALostHandshake(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0].down(), c.nodes[1].down()
+		mended := time.Now().Add(700 * time.Millisecond)
+		byUDP := c.filterUDP(func(packet []byte) bool { return packet[0] == 0 || time.Now().After(mended) })
+		a.up()
+		time.Sleep(3 * time.Second)
+		if c.deposit(a, 500_000); byUDP.Load() < 500_000 {
+			c.t.Errorf("only %d bytes went by UDP", byUDP.Load())
+		}
+	})
+}
+
+func TestALateKeeperIsLeftWithinASecond(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		own := a.Hub().Attached()
+		c.drop(func(from, to netip.AddrPort, _ bool) bool {
+			return slices.Contains([]string{from.String(), to.String()}, own) && !(c.isHub(from) && c.isHub(to))
+		})
+		cutAt := time.Now()
+		c.atMost("a deposit", c.deposit(a, noteSize), time.Second)
+		time.Sleep(time.Until(cutAt.Add(time.Second)))
+		if now := a.Hub().Attached(); now == own || now == "" {
+			c.t.Errorf("a second after it was cut off from %s, the device's hub is %q", own, now)
+		}
+	})
+}
+
+func TestASlowKeeperKeepsItsDevices(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		own := a.Hub().Attached()
+		var strayed atomic.Bool
+		c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+			if isHandshake(packet) && c.isHub(to) && to.String() != own {
+				strayed.Store(true)
+			}
+			return true
+		}))
+		c.fsync.Store(int64(2 * time.Second))
+		if took := c.deposit(a, noteSize); took < 2*time.Second || strayed.Load() {
+			c.t.Errorf("a deposit took %v, and that another keeper was dialled is %t", took, strayed.Load())
+		}
+		c.fsync.Store(0)
+	})
+}
+
+func TestADeviceStartsAtTheSiteThatWasNearest(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0].down(), c.nodes[1].down()
+		for i, hub := range c.keepers() {
+			a.check(c.helpdesk.Operator.SetSite(a.ctx(), hub.Addr, fmt.Sprint("site", i)))
+		}
+		// Only the last keeper's site answers.
+		nearest := c.keepers()[2].Addr
+		c.drop(func(from, to netip.AddrPort, _ bool) bool { return !c.isHub(from) && to.String() != nearest })
+		a.up()
+		time.Sleep(time.Minute)
+		a.down()
+		var first atomic.Pointer[netip.AddrPort]
+		c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+			if isHandshake(packet) && c.isHub(to) {
+				first.CompareAndSwap(nil, &to)
+			}
+			return true
+		}))
+		if c.deposit(a.up(), noteSize); first.Load().String() != nearest {
+			c.t.Errorf("the first handshake went to %v, and not to %s", first.Load(), nearest)
+		}
+		a.down().check(os.WriteFile(filepath.Join(a.cfg.Home, sitesFile), bytes.Repeat([]byte{'['}, 100), 0o600))
+		c.deposit(a.up(), noteSize)
+	})
+}

@@ -1,0 +1,138 @@
+package device
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/pace"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// A call may be replaced by a better connection, which is made while the call goes on. So a try that fails costs nothing.
+
+const (
+	// firstWordWait is how long a keeper has to answer, if another is left to try. One that is cut off from the rest may be slow to refuse.
+	firstWordWait = 2500 * time.Millisecond
+	// A keeper is late once it has acknowledged no packet for lateTrips round trips and lateSlack. That leaves time to send a
+	// lost one again. A hub that is only overloaded goes on acknowledging, and so does not send its devices to the next.
+	lateTrips, lateSlack = 2, 200 * time.Millisecond
+	// A call on TCP tries QUIC again after firstUpgrade, and then ever less often.
+	firstUpgrade, lastUpgrade = time.Minute, time.Hour
+)
+
+var (
+	errMute     = fmt.Errorf("the keeper has said nothing, and another is in reach: %w", os.ErrDeadlineExceeded)
+	errLate     = fmt.Errorf("the keeper has stopped answering, and another is in reach: %w", os.ErrDeadlineExceeded)
+	errUpgraded = errors.New("the keeper is in reach by QUIC")
+)
+
+// handOver ends the call, and leaves a connection for the next.
+func (l *depotLink) handOver(next *wire.Pipe, why error) {
+	if !l.successor.CompareAndSwap(nil, next) {
+		next.Reset()
+	}
+	l.end(why)
+}
+
+// connect returns the connection that the last call has left, if that is to this keeper, and otherwise dials.
+func (c *depotCaller) connect(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
+	if next := c.successor; next != nil && next.Hub.Is(keeper) {
+		c.successor = nil
+		return next, nil
+	}
+	c.dropSuccessor()
+	return c.hub.DialDepot(ctx, keeper)
+}
+
+func (c *depotCaller) dropSuccessor() {
+	if c.successor != nil {
+		c.successor.Reset()
+		c.successor = nil
+	}
+}
+
+// isSuccessor reports whether the last call has left a connection to a keeper.
+func (c *depotCaller) isSuccessor(keeper org.Hub) bool {
+	return c.successor != nil && c.successor.Hub.Is(keeper)
+}
+
+// promote moves the first keeper that is wanted to the front.
+func promote(keepers []org.Hub, wanted func(org.Hub) bool) {
+	if i := slices.IndexFunc(keepers, wanted); i > 0 {
+		copy(keepers, slices.Concat(keepers[i:i+1], keepers[:i]))
+	}
+}
+
+// overtakeMute gives up a keeper that is slow to say anything, but only once another is in reach.
+func (c *depotCaller) overtakeMute(ctx context.Context, l *depotLink, rivals []org.Hub) {
+	for len(rivals) > 0 && pace.Sleep(ctx, firstWordWait) && !l.heard.Load() {
+		if !l.held.Load() {
+			c.challenge(ctx, l, rivals, errMute, func() bool { return !l.heard.Load() })
+		}
+	}
+}
+
+// overtakeLate does so with one whose machine has stopped answering, or is cut off.
+func (c *depotCaller) overtakeLate(ctx context.Context, l *depotLink, keeper org.Hub) {
+	for c.awaitLate(ctx, l) {
+		since, rivals := time.Now(), slices.DeleteFunc(c.hub.Keepers(), keeper.Is)
+		c.challenge(ctx, l, rivals, errLate, func() bool { silence, _ := l.urgent.Unanswered(); return silence > time.Since(since) })
+		pace.Sleep(ctx, pace.Jitter(firstWordWait))
+		pace.Poke(l.used) // It may be late still.
+	}
+}
+
+// challenge dials the rivals, and hands over to the first that answers if the call is still worth leaving.
+func (c *depotCaller) challenge(ctx context.Context, l *depotLink, rivals []org.Hub, why error, worthLeaving func() bool) {
+	if pipe, err := c.hub.DialAnyDepot(ctx, rivals); err == nil && worthLeaving() {
+		l.handOver(pipe, why)
+	} else if err == nil {
+		pipe.Reset()
+	}
+}
+
+// awaitLate returns true once the keeper is late, or false when ctx ends. It has a timer only while the call is in use.
+func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
+	for ctx.Err() == nil {
+		select {
+		case <-l.used:
+		case <-c.doubted:
+			l.urgent.Ping()
+		case <-ctx.Done():
+		}
+		// A device that is only receiving has nothing to be acknowledged, so each spell of use ends with a ping.
+		for pinged, silence := false, time.Duration(0); ; {
+			if !pace.Sleep(ctx, lateTrips*l.RoundTrip()+lateSlack-silence) {
+				return false
+			}
+			silence, _ = l.urgent.Unanswered()
+			if silence >= lateTrips*l.RoundTrip()+lateSlack {
+				return true
+			} else if silence == 0 && pinged {
+				break
+			} else if silence == 0 {
+				l.urgent.Ping()
+				pinged = true
+			}
+		}
+	}
+	return false
+}
+
+// upgrade moves a call from TCP to QUIC, which may have lost only by a packet or to a busy moment at the hub.
+func (c *depotCaller) upgrade(ctx context.Context, l *depotLink, keeper org.Hub) {
+	pause := pace.Jitter(firstUpgrade)
+	if c.hub.MissedQUIC(keeper) {
+		pause = 0
+	}
+	for ; pace.Sleep(ctx, pause); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
+		if pipe, err := c.hub.DialDepotByQUIC(ctx, keeper); err == nil {
+			l.handOver(pipe, errUpgraded)
+		}
+	}
+}
