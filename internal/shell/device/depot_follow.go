@@ -15,16 +15,18 @@ const quietDepot, handOverTime = time.Second, 5 * time.Second
 // follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
 // from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
 // A keeper that stands in for a late one is left too, if the device's hub proves not to have gone.
-func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub, standsIn bool) {
+func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
 	var movedAt time.Time
 	var again <-chan time.Time
-	if standsIn {
+	if c.astray {
+		movedAt, again = time.Now(), time.After(0)
+	} else if c.standsIn {
 		again = time.After(handOverTime)
 	}
 	for ctx.Err() == nil {
 		select {
 		case <-c.attached:
-			movedAt = time.Now()
+			movedAt, c.astray = time.Now(), !c.isAttached(keeper)
 		case <-again:
 		case <-c.moved:
 			l.end(errNearerDepot)

@@ -104,7 +104,7 @@ func TestALateKeeperIsLeftWithinASecond(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		own := a.Hub().Attached()
 		c.drop(func(from, to netip.AddrPort, _ bool) bool {
-			return slices.Contains([]string{from.String(), to.String()}, own) && !(c.isHub(from) && c.isHub(to))
+			return slices.Contains([]string{from.String(), to.String()}, own) && c.isHub(from) != c.isHub(to)
 		})
 		cutAt := time.Now()
 		c.atMost("a deposit", c.deposit(a, noteSize), time.Second)
