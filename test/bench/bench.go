@@ -73,6 +73,7 @@ var rows = []row{
 	{name: "path-depot-wake", run: sittingsDown},
 	{name: "path-depot-naps", run: shortWakings},
 	{name: "path-depot-lost", run: lostHubs},
+	{name: "path-depot-busy", run: busyHub},
 	{name: "idle", run: idle},
 	{name: "path-drawn", run: onDrawnPaths, extra: true},
 	{name: "days-office", run: officeWorker.play, extra: true},
