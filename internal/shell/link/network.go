@@ -37,7 +37,6 @@ func WithLeastPackets(ctx context.Context) context.Context {
 // Dial connects to addr, with packets that still fit when a VPN comes up.
 func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 	d := net.Dialer{KeepAlive: -1, Control: func(_, resolved string, socket syscall.RawConn) error {
-		_ = preferBBR("", "", socket) // The next call fails too.
 		switch place, err := netip.ParseAddrPort(resolved); {
 		case err == nil && place.Addr().IsLoopback():
 			return nil
@@ -55,7 +54,7 @@ func (TCP) Dial(ctx context.Context, addr string) (net.Conn, error) {
 
 // Listen accepts connections on addr.
 func (TCP) Listen(addr string) (net.Listener, error) {
-	c := net.ListenConfig{KeepAlive: -1, Control: preferBBR}
+	c := net.ListenConfig{KeepAlive: -1}
 	c.SetMultipathTCP(false) // multipath sockets ignore some of the options that Conn sets
 	return c.Listen(context.Background(), "tcp", addr)
 }

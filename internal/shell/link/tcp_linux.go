@@ -17,13 +17,6 @@ func limitSegments(socket syscall.RawConn, size int) error {
 	})
 }
 
-// preferBBR asks for BBR, which the kernel gives only to root, or where an admin has allowed it.
-func preferBBR(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) {
-		_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") // the connection is worth having without
-	})
-}
-
 // askKernel looks at the socket under c.
 func askKernel(c net.Conn) (s tcpState) {
 	tcp, ok := Bare(c).(syscall.Conn)
