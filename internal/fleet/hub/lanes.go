@@ -5,16 +5,20 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/fleet/budget"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )
 
-// busyForLanes reports whether to refuse a QUIC connection. Its handshake cannot wait for a turn, so
+// admitLanes reports whether to take a QUIC connection. Its handshake cannot keep a place in line, so
 // in a storm the device is sent to TCP, where evictions go first.
-func (s *server) busyForLanes() bool {
-	turns := s.turns.Load()
-	return turns == nil || turns.mayWait() || s.lanes.Load() >= int64(s.limits.Devices)
+func (s *server) admitLanes() bool {
+	if turns := s.turns.Load(); turns == nil || turns.mayWait() || s.lanes.Load() >= int64(s.limits.Devices) {
+		return false
+	}
+	s.budget.Spend(budget.Handshake, budget.HandshakeCost)
+	return true
 }
 
 // serveLanes holds a conversation on each lane that a device uses. The first to end ends the other.

@@ -25,7 +25,7 @@ func (s *server) serveUDP(ctx context.Context, addr string) error {
 		allowance = rate.NewLimiter(queriesPerSecond, queriesPerSecond)
 	)
 	defer work.Wait()
-	port := link.LaneServer{Key: s.key, Busy: s.busyForLanes, Accept: func(l *link.Lanes, known func()) { depotHost{s}.serveLanes(ctx, l, known) }}
+	port := link.LaneServer{Key: s.key, Admit: s.admitLanes, Accept: func(l *link.Lanes, known func()) { depotHost{s}.serveLanes(ctx, l, known) }}
 	port.Datagram = func(datagram []byte, send func([]byte)) {
 		if s.unlisted() != nil || !allowance.Allow() {
 			return

@@ -25,8 +25,8 @@ var errNoRoom = errors.New("the hub takes no more connections by UDP just now")
 type LaneServer struct {
 	Key      ed25519.PrivateKey
 	Datagram DatagramHandler
-	// Busy is asked before any work is done for a new connection, which is refused if so.
-	Busy func() bool
+	// Admit is asked before any work is done for a new connection. Other new ones wait meanwhile.
+	Admit func() bool
 	// Accept serves a connection on a goroutine of its own, and calls known once the peer has proved to be a member.
 	// The connection is reset when it returns, and when the server stops.
 	Accept func(l *Lanes, known func())
@@ -77,7 +77,7 @@ func (s *LaneServer) Serve(ctx context.Context, network Network, addr string) er
 
 // admit is called at the first packet of each connection.
 func (s *LaneServer) admit(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
-	if s.strangers.Load() >= maxStrangers || s.Busy() {
+	if s.strangers.Load() >= maxStrangers || !s.Admit() {
 		return nil, errNoRoom
 	}
 	s.strangers.Add(1)

@@ -54,7 +54,7 @@ func atHubPort(t *testing.T, test func(*testing.T, *hubPort)) {
 }
 
 func (h *hubPort) start(key ed25519.PrivateKey) {
-	server := &LaneServer{Key: key, Busy: h.busy.Load, Accept: func(l *Lanes, known func()) {
+	server := &LaneServer{Key: key, Admit: func() bool { return !h.busy.Load() }, Accept: func(l *Lanes, known func()) {
 		if !h.strangers.Load() {
 			known()
 		}
