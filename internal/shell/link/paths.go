@@ -14,10 +14,10 @@ const maxPaths = 1 << 17
 // value knows nothing, and it is safe for concurrent use.
 type paths struct {
 	mu sync.Mutex
-	to map[[32]byte]path
+	to map[[32]byte]knownPath
 }
 
-type path struct {
+type knownPath struct {
 	ip net.IP
 	// open is that of the latest connection, until it ends. One whose peer has gone to sleep may outlive the sleep.
 	open *control
@@ -29,7 +29,7 @@ type path struct {
 func (p *paths) follow(peer [32]byte, at net.Addr, c *control) (ended func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	last, next := p.to[peer], path{ip: at.(*net.UDPAddr).IP, open: c}
+	last, next := p.to[peer], knownPath{ip: at.(*net.UDPAddr).IP, open: c}
 	if last.open != nil {
 		last.past = ask(last.open, (*congestion.Model).Past)
 	}
@@ -37,7 +37,7 @@ func (p *paths) follow(peer [32]byte, at net.Addr, c *control) (ended func()) {
 		c.with(func(m *congestion.Model) { m.Recall(c.now(), last.past) })
 	}
 	if p.to == nil {
-		p.to = map[[32]byte]path{}
+		p.to = map[[32]byte]knownPath{}
 	}
 	for other := range p.to {
 		if len(p.to) < maxPaths {
@@ -58,7 +58,7 @@ func (p *paths) end(peer [32]byte, c *control) {
 	case past == congestion.Past{}:
 		delete(p.to, peer)
 	default:
-		p.to[peer] = path{ip: last.ip, past: past}
+		p.to[peer] = knownPath{ip: last.ip, past: past}
 	}
 }
 
