@@ -33,6 +33,17 @@ func (h *hoard) find(id parcel.ID) int {
 	return slices.IndexFunc(h.parcels, func(s *parcel.Sealed) bool { return s.ID == id })
 }
 
+// marksOf returns the marks that have been sent with a parcel.
+func (h *hoard) marksOf(s *parcel.Sealed) (marks parcel.Marks) {
+	for _, id := range s.Chunks {
+		var one parcel.Marks
+		one.Add(h.chunks[id])
+		marks.Own, marks.Yields = marks.Own || one.Own, marks.Yields || one.Yields
+		marks.Has, marks.KeptFor = append(marks.Has, one.Has...), append(marks.KeptFor, one.KeptFor...)
+	}
+	return marks
+}
+
 // corruptKeeper has one lie until the faults end. It serves thieves too, in whatever epoch they like.
 func (w *world) corruptKeeper() {
 	w.note(nil, "hub lies")

@@ -214,7 +214,7 @@ func (r *rota) affords(size int) bool { return r.written+size <= 5*r.quota }
 func (r *rota) saveFiles(count, size int) {
 	for range count {
 		r.files++
-		r.write(hidden(fmt.Sprint("new", r.files)), r.newBytes(size), nil)
+		r.write(hidden(fmt.Sprint("new", r.files)), r.newBytes(size-r.files%64), nil) // Among equals, the order of sending is by chance.
 	}
 }
 

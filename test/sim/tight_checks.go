@@ -20,7 +20,7 @@ import (
 
 // checks reports whether the product keeps a check yet. LOCKBOX_SIM_CHECKS turns on others, as in "238".
 func checks(n int) bool {
-	return strings.Contains("1467"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
+	return strings.Contains("134567"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
 }
 
 // roomChecks is what they remember.
@@ -30,7 +30,7 @@ type roomChecks struct {
 	// crowded is set once a member's own room has been full.
 	crowded bool
 	// had has, for each sitting, the files that were whole as it began.
-	had []string
+	had [][]string
 }
 
 func (r *rota) checkStep() {
@@ -55,8 +55,7 @@ func (r *rota) checkSitting() {
 			whole = append(whole, fmt.Sprintf("%.3x/%d", e.Content.Sum[:], e.Content.Size)) // Names are drawn in a conflict.
 		}
 	}
-	slices.Sort(whole)
-	r.had = append(r.had, fmt.Sprint(r.on, whole))
+	r.had = append(r.had, whole)
 	if checks(8) && !r.disturbed && !r.crowded {
 		r.checkSmallSaves()
 	}
@@ -89,7 +88,7 @@ func (r *rota) checkDropped() {
 	}
 	now := r.depots.nearest.Parcels()
 	for _, s := range r.held {
-		if !slices.ContainsFunc(now, func(other *parcel.Sealed) bool { return other.ID == s.ID }) && !r.marksOf(s).Yields && r.alone(s) {
+		if !slices.ContainsFunc(now, func(other *parcel.Sealed) bool { return other.ID == s.ID }) && !r.depots.hoard.marksOf(s).Yields && r.alone(s) {
 			r.fail(Durable, "1: the depot has dropped parcel #%d, which only one device has had", r.depots.hoard.find(s.ID))
 		}
 	}
@@ -146,7 +145,7 @@ func (r *rota) checkDeletions() {
 func (r *rota) checkTaken() {
 	own, shared := 0, 0
 	for _, s := range r.held {
-		switch marks := r.marksOf(s); {
+		switch marks := r.depots.hoard.marksOf(s); {
 		case marks.Own && must.Get(parcel.Parse(s.Data)).Depositor == r.on.id():
 			own += r.sizeOf(s)
 		case !marks.Own && !marks.Yields && r.alone(s):
@@ -204,7 +203,7 @@ func (s *save) followsAnEditWithoutItsBase(d *device) bool {
 
 // checkSpare (4) plays the same sittings in a circle without the spare. They must begin with the same files.
 func (r *rota) checkSpare() {
-	if !checks(4) || !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(3) {
+	if !checks(4) || !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(2) {
 		return
 	}
 	h := r.household
@@ -223,10 +222,15 @@ func (r *rota) checkSpare() {
 		return
 	}
 	for i := 0; i < len(r.had) && !without.crowded; i++ {
-		if r.counts["check without the spare"]++; r.had[i] != without.had[i] {
-			r.fail(Same, "4: sitting %d begins with %s, and without the spare with %s", i, r.had[i], without.had[i])
+		r.counts["check without the spare"]++
+		if fewer, more := besides(without.had[i], r.had[i]), besides(r.had[i], without.had[i]); len(fewer)+len(more) > 0 {
+			r.fail(Same, "4: because of the spare, sitting %d begins without %v and with %v", i, fewer, more)
 		}
 	}
+}
+
+func besides(all, some []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(some, s) })
 }
 
 // left returns the devices in use that have not been removed.
@@ -282,13 +286,4 @@ func (r *rota) checkQuiet() {
 		}
 	}
 	r.rise()
-}
-
-func (r *rota) marksOf(s *parcel.Sealed) (marks parcel.Marks) {
-	for _, id := range s.Chunks {
-		var one parcel.Marks
-		one.Add(r.depots.hoard.chunks[id])
-		marks.Own, marks.Yields = marks.Own || one.Own, marks.Yields || one.Yields
-	}
-	return marks
 }

@@ -223,7 +223,7 @@ func (w *world) describeDepotFrame(f parcel.Frame) string {
 	switch f := f.(type) {
 	case *parcel.Deposit:
 		label, _ := w.unseal((*parcel.Sealed)(f))
-		return fmt.Sprintf("deposit #%d chunks=%d %s", len(h.parcels), len(f.Chunks), describeLabel(label))
+		return fmt.Sprintf("deposit #%d chunks=%d %s%s", len(h.parcels), len(f.Chunks), describeLabel(label), describeMarks(h.marksOf((*parcel.Sealed)(f))))
 	case *parcel.Held:
 		return fmt.Sprintf("held #%d", h.find(f.ID))
 	case *parcel.Delivery:
@@ -248,6 +248,10 @@ func (w *world) describeDepotFrame(f parcel.Frame) string {
 	return fmt.Sprintf("%T", f)
 }
 
+func describeMarks(m parcel.Marks) string {
+	return fmt.Sprintf(" own=%t yields=%t has=%d kept=%d", m.Own, m.Yields, len(m.Has), len(m.KeptFor))
+}
+
 func describeLabel(b []byte) string {
 	l, err := deposit.ParseLabel(b)
 	switch {
@@ -255,9 +259,18 @@ func describeLabel(b []byte) string {
 		return "not for the anchor"
 	case l.Report != nil:
 		r := l.Report
-		return fmt.Sprintf("note(tips %v has %v asks %v and %v)", r.Tips.Dots(), r.Gained, r.Envelopes, r.Content)
+		return fmt.Sprintf("note(tips %v has %v asks %v and %v ranges %v)", r.Tips.Dots(), r.Gained, r.Envelopes, r.Content, describeRanges(r.Ranges))
+	case l.Part != nil:
+		return fmt.Sprintf("part of %v %v", l.Part.Dot, l.Part.Range)
 	case l.Checkpoint != causal.ID{}:
 		return fmt.Sprintf("checkpoint %.6s proposal=%t", l.Checkpoint, l.Proposal)
 	}
 	return fmt.Sprintf("headers %v whole %v partial %v", l.Dots, l.Whole, l.Partial)
+}
+
+func describeRanges(all []deposit.Unfinished) (words []string) {
+	for _, u := range all {
+		words = append(words, fmt.Sprint(u.Dot, u.Ranges))
+	}
+	return words
 }
