@@ -228,7 +228,11 @@ func (c *cacher) work() time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.alarms[Cache].Rung(r.cfg.Now()) && r.health.usable() == nil && !r.cfg.Salvage {
+		sorting := r.pins.Sorting()
 		r.pins.Sort()
+		if sorting && !r.book.Content.Includes(r.pins.Versions()) {
+			r.depot.stir() // Its note asks for those first.
+		}
 		r.askForUpdates()
 		r.wants.poke()
 		c.answer()

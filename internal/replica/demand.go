@@ -215,6 +215,7 @@ func (l *Lease) explain(err error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.served.Remove(d)
+	r.depot.noteMissed(d)
 	if stopped := r.health.check(); stopped != nil {
 		return stopped
 	} else if r.committer.has(d) {

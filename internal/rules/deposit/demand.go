@@ -41,7 +41,7 @@ func (m *Member) Demand(report *copies.Report, s *Stock, l *Listing, called int6
 		d.Shared = d.Shared.Union(d.Content.Minus(spent)).Union(l.basesFor(report.ID, bases, has.Content.Union(m.Content)))
 	}
 	d.Content = d.Shared.Union(d.Content.Intersect(d.Headers)).Union(Fresh(d.Content).Minus(spent))
-	d.Asked, d.Urged = d.Shared.Intersect(has.Headers), d.Shared.Intersect(m.Content)
+	d.Asked, d.Urged = d.Shared.Intersect(has.Headers), d.Shared.Intersect(m.Content.Union(m.First))
 	return d
 }
 

@@ -20,6 +20,7 @@ var fieldsID = causal.ID(sha256.Sum256([]byte("lockbox note fields 1\x00")))
 const (
 	tagTakes = 1 + iota
 	tagRanges
+	tagFirst
 )
 
 type field struct {
@@ -37,7 +38,11 @@ func (a *Asks) listed() []causal.ID {
 	if len(a.Ranges) > 0 {
 		fields = append(fields, field{tagRanges, string(compact.AppendList(nil, a.Ranges, appendUnfinished))})
 	}
-	if fields = append(fields, a.unknown...); len(fields) == 0 {
+	if len(a.First) > 0 {
+		fields = append(fields, field{tagFirst, string(causal.AppendSet(nil, a.First))})
+	}
+	fields = append(fields, a.unknown...)
+	if len(fields) == 0 {
 		return ids
 	}
 	ids = append(ids, fieldsID)
@@ -67,9 +72,12 @@ func (a *Asks) takeListed(ids []causal.ID) bool {
 		case tagTakes:
 			r.Flags(&a.TakesParts, &a.TakesKeys)
 		case tagRanges:
-			if a.Ranges = compact.ReadList(r, readUnfinished); r.Finish() != nil || len(a.Ranges) > MaxUnfinished {
+			a.Ranges = compact.ReadList(r, readUnfinished)
+			if r.Finish() != nil || len(a.Ranges) > MaxUnfinished {
 				return false
 			}
+		case tagFirst:
+			a.First = causal.ReadSet(r)
 		default:
 			a.unknown = append(a.unknown, f)
 		}

@@ -14,7 +14,7 @@ import (
 func noteWithFields() *Label {
 	l := note(1, 2, 3, copies.Nonce{4}, 5)
 	l.Report.Asks = Asks{
-		Checkpoints: []causal.ID{{1}, {2}}, TakesParts: true, TakesKeys: true, unknown: []field{{9, "of a later release"}},
+		Checkpoints: []causal.ID{{1}, {2}}, TakesParts: true, TakesKeys: true, First: upTo(2).Dots(), unknown: []field{{9, "of a later release"}},
 		Ranges: []Unfinished{{upTo(5)[0].Dot, content.Ranges{{From: 0, To: 1 << 20}, {From: 1 << 30, To: 1 << 40}}}},
 	}
 	return l

@@ -115,6 +115,8 @@ type Asks struct {
 	TakesParts, TakesKeys bool
 	// Ranges has what it durably has of the versions that come in parts.
 	Ranges []Unfinished
+	// First has synced contents that nobody offers it, and that it has pinned or has failed to read.
+	First causal.Set
 
 	unknown []field
 }

@@ -70,7 +70,7 @@ func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	g.Add(s.Unshared)
 	g.Content.AddAll(s.Thin.Minus(report.Content))
 	if m.Limited { // It has chosen to do without the rest.
-		g.Content = g.Content.Intersect(g.Headers.Union(s.Thin).Union(m.Content))
+		g.Content = g.Content.Intersect(g.Headers.Union(s.Thin).Union(m.Content).Union(m.First))
 	}
 	g.Headers.AddAll(m.Envelopes.Intersect(s.Headers).Intersect(s.Bodies))
 	if m.forgotten && !m.Filling { // The whole folder looks thin, and is not called safe meanwhile.

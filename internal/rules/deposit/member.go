@@ -46,7 +46,7 @@ func (m *Member) Greeting(to circle.DeviceID) Greeting { return Greeting{to, m.n
 
 // Meet is called as a flow begins, with a fresh nonce. No earlier label counts from then on.
 func (m *Member) Meet(nonce copies.Nonce) {
-	m.nonce, m.run, m.guess, m.Envelopes, m.Content = nonce, 0, nil, nil, nil
+	m.nonce, m.run, m.guess, m.Envelopes, m.Content, m.First = nonce, 0, nil, nil, nil, nil
 	m.forgotten, m.CutShort = false, false
 }
 
