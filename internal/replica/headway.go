@@ -12,8 +12,6 @@ import (
 type Headway struct {
 	// Sending is of the work that is neither synced nor deposited, and Fetching of what is coming here.
 	Sending, Fetching progress.Reading
-	// Sittings, unless zero, is how often another device has to be on before it has all that is being sent.
-	Sittings int
 }
 
 // headways follow the transfers from one Status to the next.
@@ -22,20 +20,41 @@ type headways struct {
 	coming            deposit.Tally
 }
 
-// headway is given what waits to be sent, and the versions that peers are bringing.
-func (r *Replica) headway(waiting deposit.Backlog, incoming causal.Set) (p Headway) {
-	m, now := &r.headways, r.cfg.Now()
-	out := progress.Look{Now: now, Bytes: waiting.Bytes, Done: waiting.Done}
+func (r *Replica) sending(waiting deposit.Backlog) progress.Reading {
+	look := progress.Look{Now: r.cfg.Now(), Bytes: waiting.Bytes, Done: waiting.Done}
 	if r.peers.anyFlow() { // A peer asks for chunks, and does not say for which file.
-		out.Traffic = r.sent.Load()
+		look.Traffic = r.sent.Load()
 	}
-	p.Sending = m.sending.Read(out)
-	coming := incoming.Union(r.affordable(r.wants.lacking()).Intersect(r.depot.offered()))
-	in := m.coming.Look(r.archive.tree, coming)
-	p.Fetching = m.fetching.Read(progress.Look{Now: now, Bytes: in.Bytes, Done: in.Done, Traffic: r.received.Load()})
-	listing, left := &r.depot.listing, waiting.Bytes-waiting.Done
-	if !r.peers.anyFlow() && left > 0 && (left > listing.Quota || errors.Is(r.depot.refusal, ErrDepotFull)) {
+	p, listing := r.headways.sending.Read(look), &r.depot.listing
+	if left := p.Bytes - p.Done; !r.peers.anyFlow() && left > 0 && (left > listing.Quota || errors.Is(r.depot.refusal, ErrDepotFull)) {
 		p.Sittings = progress.Sittings(left, listing.Used, listing.Quota)
+	}
+	return p
+}
+
+// fetching is given the versions that peers are bringing. With only the depot in reach, it also counts what has yet to be deposited.
+func (r *Replica) fetching(incoming causal.Set) progress.Reading {
+	lacking := r.affordable(r.wants.lacking())
+	moving := incoming.Union(lacking.Intersect(r.depot.offered().Union(r.depot.partsComing())))
+	s, all := r.depot.open(), moving
+	if s != nil && !r.peers.anyFlow() {
+		all = moving.Union(lacking)
+	}
+	tally := r.headways.coming.Look(r.archive.tree, all)
+	look := progress.Look{Now: r.cfg.Now(), Bytes: tally.Bytes, Done: tally.Done}
+	if len(moving) > 0 {
+		look.Traffic = r.received.Load()
+	}
+	if s != nil {
+		for _, u := range s.ownRanges() {
+			if all.Has(u.Dot) {
+				look.Done = min(look.Bytes, look.Done+u.Ranges.Size())
+			}
+		}
+	}
+	p := r.headways.fetching.Read(look)
+	if len(moving) == 0 {
+		p.Sittings = progress.Sittings(p.Bytes-p.Done, 0, r.depot.listing.Quota)
 	}
 	return p
 }

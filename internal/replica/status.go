@@ -156,7 +156,7 @@ func (r *Replica) status() Status {
 	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
 	s.Depot.Waiting = r.backlog(thin.Minus(deposited).Minus(arriving))
-	s.Headway = r.headway(s.Depot.Waiting, incoming)
+	s.Headway = Headway{r.sending(s.Depot.Waiting), r.fetching(incoming)}
 	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)

@@ -18,16 +18,16 @@ type Progress struct {
 	Done  int64 `json:"done"`
 	// SecondsLeft is at the recent rate. It is left out while nothing moves, and if SittingsLeft is given.
 	SecondsLeft int64 `json:"seconds_left,omitempty"`
-	// SittingsLeft is how often another device has to be on, in turns with this one, for what does not fit in the depot.
+	// SittingsLeft is how often another device has to be on, in turns with this one, for what the depot does not hold.
 	SittingsLeft int `json:"sittings_left,omitempty"`
 }
 
-func progressOf(r progress.Reading, sittings int) *Progress {
+func progressOf(r progress.Reading) *Progress {
 	if r.Bytes < longTransfer {
 		return nil
 	}
-	p := &Progress{Bytes: r.Bytes, Done: r.Done, SittingsLeft: sittings}
-	if sittings == 0 {
+	p := &Progress{Bytes: r.Bytes, Done: r.Done, SittingsLeft: r.Sittings}
+	if r.Sittings == 0 {
 		p.SecondsLeft = int64((r.Left + time.Second - 1) / time.Second)
 	}
 	return p
@@ -36,9 +36,9 @@ func progressOf(r progress.Reading, sittings int) *Progress {
 func (s *Status) addProgress(known device.Status) {
 	s.WaitingSince = known.Depot.Waiting.Since
 	if len(s.Members) > 1 {
-		s.Sending = progressOf(known.Headway.Sending, known.Headway.Sittings)
+		s.Sending = progressOf(known.Headway.Sending)
 	}
-	s.Fetching = progressOf(known.Headway.Fetching, 0)
+	s.Fetching = progressOf(known.Headway.Fetching)
 }
 
 // Headway returns the Facts about long transfers.

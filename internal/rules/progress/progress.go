@@ -17,6 +17,8 @@ type Reading struct {
 	Bytes, Done int64
 	// Left is the time that the rest would take at the recent rate. It is zero while nothing moves.
 	Left time.Duration
+	// Sittings is for the caller to set, if the rest has to wait for another device: see that function.
+	Sittings int
 }
 
 // A Look is what is known of a transfer at one moment.

@@ -27,13 +27,13 @@ func newLink(bytes int64) *link {
 
 func TestOneLargeFileShowsItsShareAndTheTimeLeft(t *testing.T) {
 	l := newLink(1000e6)
-	if l.carry(100, 1e6); l.shown != (Reading{1000e6, 100e6, 900 * time.Second}) {
+	if l.carry(100, 1e6); l.shown != (Reading{Bytes: 1000e6, Done: 100e6, Left: 900 * time.Second}) {
 		t.Errorf("after a tenth: %+v", l.shown)
 	}
-	if l.carry(50, 10e6); l.shown != (Reading{1000e6, 600e6, 40 * time.Second}) {
+	if l.carry(50, 10e6); l.shown != (Reading{Bytes: 1000e6, Done: 600e6, Left: 40 * time.Second}) {
 		t.Errorf("on a faster link: %+v", l.shown)
 	}
-	if l.carry(40, 0); l.shown != (Reading{1000e6, 600e6, 0}) {
+	if l.carry(40, 0); l.shown != (Reading{Bytes: 1000e6, Done: 600e6, Left: 0}) {
 		t.Errorf("with no link: %+v", l.shown)
 	}
 	if l.carry(100, 10e6); l.shown.Done >= l.Bytes {

@@ -1,0 +1,24 @@
+package replica
+
+import "testing"
+
+func TestBothEndsCountTheSittingsThatALargeFileStillTakes(t *testing.T) {
+	const quota, size = 4 << 20, 10 << 20
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, film := n[0], n[1], random(size)
+	w.depot.SetQuota(quota)
+	w.visit(desktop)
+	laptop.put("film", film)
+	for left := 3; left > 0; left-- {
+		var out, in Headway
+		w.visit(laptop, func() { out = laptop.Status().Headway })
+		w.visit(desktop, func() { in = desktop.Status().Headway })
+		if in.Fetching.Sittings != left-1 || left > 1 && out.Sending.Sittings != left {
+			t.Fatalf("with %d sittings left, the laptop says %+v, and then the desktop %+v", left, out.Sending, in.Fetching)
+		}
+		if want := int64(4-left) * quota; left > 1 && (in.Fetching.Bytes != size || in.Fetching.Done != out.Sending.Done || out.Sending.Done < want*3/4 || out.Sending.Done > want) {
+			t.Fatalf("after %d turns, the laptop says %+v, and the desktop %+v", 4-left, out.Sending, in.Fetching)
+		}
+	}
+	desktop.wantFile("film", film)
+}
