@@ -356,12 +356,19 @@ func FuzzLoad(f *testing.F) {
 	a.put(a.Seal(parcel.Contents{Bases: []parcel.ID{base}}))
 	w.call(m, w.b).release(base, parcel.Stored)
 	f.Add(m.pages.Records, m.pages.Slips)
+	marked := a.leave(parcel.Marks{Own: true, Has: ids(w.b)}, unit, base)
+	guest := w.Join(parceltest.NewCircle(1).Members[0].Key)
+	m.SetLog(w.Log)
+	w.call(m, guest).release(marked, parcel.Stored)
+	f.Add(m.pages.Records, m.pages.Slips)
 	f.Fuzz(func(t *testing.T, records, slips []byte) {
 		b, err := Load(1, Pages{records, slips})
 		if err != nil {
 			return
 		}
 		b.Follow(w.Log, 1, w.now.Add(2*Retention))
+		b.room(1, false, &upload{said: &parcel.Entry{Depositor: w.a.ID}, deposited: true})
+		b.rooms(w.a.ID)
 		b.Tend()
 		b.Snapshot()
 		slips = slices.Clone(slips)
