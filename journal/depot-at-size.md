@@ -5,6 +5,7 @@ where 94 to 100% could have been. A video larger than the quota never arrived, a
 
 A design for this had four ranks, merged parcels, parts with one collector at a time, and unlisted uploads for files that are saved often. It had never run, so it was modelled first, in `test/model/room`.
 This page has the rules as the model left them. The promises of the depot stay, apart from the narrower one on order in rule 7.
+Where the build departs from them is told [below](#the-hub-as-built) for the hub, and in [parts, keys and stored labels](depot-parts.md) and [passing a slow save](order-and-slow-saves.md).
 
 ## The rules
 
@@ -116,7 +117,7 @@ The best possible gives each sitting the whole quota, the smallest file first.
 | A deck of 0.015 quotas, saved 80 times in seven hours | | It takes 0.18 of the quota, against 0.89 with no drafts. |
 | An edit of a large file that the spare lacks | the changed chunks | Those, against the whole file if a save lists its base |
 | The book, after 20,000 saves in 30 days | 200 kB | 80 parcels at the end, and at most 136 kB after any collection, at 1.15 kB a parcel and 100 bytes a chunk |
-| A start's download then | 100 kB | About 96 kB of labels, at 1.2 kB each, on top of 25 kB. So the goal needs the listing to be stored. |
+| A start's download then | 100 kB | About 96 kB of labels, at 1.2 kB each, on top of 25 kB. So the goal needs the labels to be stored. |
 
 **The goal for bytes is missed when three devices take turns and two sittings' saves exceed the quota.** What the next device has collected must then give way, and be sent again for the one after.
 Four other rules were tried there, before the reserve for a part came back. None came near 1.2, so the rule that favours work with one copy stayed.
@@ -133,7 +134,7 @@ Four other rules were tried there, before the reserve for a part came back. None
 
 - Members that are each away for over 30 days between calls get files with one copy, names and small files, and no other copies.
 - A device that lacks the base of an edit cannot show what follows that edit, until the base comes or the edit has two copies. Check 8 excuses this.
-- A thief's false "stored" can leave another's save on its author's disk alone, until that deposits it again. A thief can fill the shared room until `recover --discard`, all but a part.
+- A thief's false "stored" can leave another's save on its author's disk alone, until that deposits it again. A thief can fill the shared room until `recover --discard`. In the model it leaves room for a part. At a real hub it need not, since it can deposit as 0.3.1 does.
 - With more than two depositors, their own rooms can take the depot over its quota by a 32nd each.
 - A newcomer's receipt is safe only because a join needs the owner's key. A thief with that could sign away the last work.
 - The model has one keeper, one program on each device, one eviction, and sittings that are long enough to send everything. It has no caches, units, checkpoints, nonces or full disks, and collectors never free a chunk.
@@ -145,13 +146,44 @@ A parcel's head, its label and the depot's frames are all parsed strictly, and 0
 
 | Fact | Where | What 0.3.1 does |
 |---|---|---|
-| Marks: own room, yields, held by a member, kept for a member | Each is a tiny chunk with fixed bytes, in the parcel's signed list. A hub knows them by their ids, and its book already stores the list. | A hub holds them like any chunk, and treats the parcel as having one copy. Members never see a list. |
+| Marks: own room or shared, yields, held by a member, kept for a member | Each is a tiny chunk with fixed bytes, in the parcel's signed list. A hub knows them by their ids, and its book already stores the list. | A hub holds them like any chunk, and treats the parcel as having one copy. Members never see a list. |
 | A withdrawal | The depositor's own `Discarded` receipt | A hub ignores it. |
 | A member's last call | The time of its latest note, which keepers already pass on | Leaves fewer notes |
-| Room at each worth, and an entry's marks | Tagged fields after a listing and an entry, in version 5 of the hubs' protocol | Is sent none |
+| Room at each worth, and an entry's marks | Tagged fields after a listing, in version 5 of the hubs' protocol | Is sent none |
 | The ranges that a member has | Tagged fields in its note, after a fixed id in the list of checkpoints | Takes them for checkpoints that it does not know |
 | Parts, and keys for a newcomer | New kinds of label, addressed only to members whose notes have such fields | Is sent none |
-| A newcomer's receipt | An ordinary release, and a new record in the book | A hub ignores it. |
+| A newcomer's receipt | An ordinary release, kept in a cell among the slips | A hub ignores the release. It takes the cell for a piece of a capsule that nobody uses. |
 
-The work falls into four pieces that share no file: the hub's rooms and worth; what a device sends, with drafts and merging; parts, keys and the stored listing; and order, bases and what people are told.
-The first two mend the spare and the full depot, and the others need only their interfaces.
+## The hub as built
+
+The model adds up a room afresh at each question. A hub answers with each listing, and a small deposit must not cost a pass over the book. Worth also moves whenever a member calls, so it cannot be what is counted.
+So each chunk has a *standing*: whether some parcel with one copy needs it, whether one that yields or is kept does, and which members wait for it. A room counts its bytes by standing, of which there are a handful, and worth is worked out from those.
+The tests compare these counts with a pass over the book at every step and restart.
+
+| A deposit of 4 kB and its receipt, with both ends' signature checks (`BenchmarkSmallDeposit`) | µs, in three runs on a busy machine | Allocations |
+|---|---|---|
+| An empty book | 242 to 255 | 199 |
+| 20,000 parcels that wait for a spare | 195 to 272 | 199 |
+| The same in a full room, so that each displaces another | 296 to 318 | 206 |
+
+Displacing does take a pass. It frees a further 64th of the room if small copies can give that, so the pass is shared among many deposits. The counts cost about 60 bytes of memory for a chunk and 180 for a parcel.
+
+| The model has no | The hub |
+|---|---|
+| Chunks that come before their parcel | They take the room and worth of the marks that were sent last on that lane. A mark for the shared room was added, since with no mark nothing would end an abandoned upload's. |
+| Bases | A base is worth what builds on it, but stays in its own room, or a small edit of a video would fill its author's. So a copy in an own room can go when its base is displaced: the one exception to rule 1. |
+| Devices that join again | A named holder counts only if it is a recipient, whose removal the book records. One that has been a recipient cannot be a guest, or its old receipt would count again. |
+| Notes that have been collected | A member's latest is remembered after it has gone, since it is that member's last call. |
+| Other keepers | Each ranks for itself, and does not fetch back what could give way. Two may each have given away the last room, so a keeper's parcel has five quarters of the quota. A withdrawal that one keeper has missed lapses if a removal leaves one copy. |
+| Devices of 0.3.1 | Their parcels are in the shared room, with the limits that they had. They take all that lacks a receipt for room that they cannot have, so they are told of fewer bytes used. |
+| Disks | The quota is at most what the disk could hold once its sparse packs are emptied. That takes some minutes, and a deposit that needs those bytes is refused meanwhile. |
+
+**Wrong guesses.**
+
+- *A newcomer's receipt needs a new record, so a hub cannot go back to 0.3.1.* A slip's cell has room for it. Release 0.3.1 loads such a book whole, and the receipt is erased with its device's slips by the code that was there.
+- *A loose chunk belongs to the room of whoever last offered it.* The random test found the shared room 5% over its size. Sending to one's own room and then offering to the shared one would have filled it without end. A chunk now stays in the room that let it in.
+- *A short disk is just a smaller quota.* A device went to another keeper when it was refused within the quota. Once it asked first it was never refused, and stayed with the full disk. The rooms now say when the disk is the limit.
+  A device of 0.3.1 is still told the whole quota where there is another keeper.
+- *The hub's tidying can wait for the disk to fill.* With the quota refusing first it never did, so an abandoned upload was freed only when the next needed its room, minutes too late. A circle that is near the disk's limit is now tidied ahead of need.
+
+**A user's quota** is a new kind of notice, since 0.3.1 would take a size with a user's name for everyone's. An admin signs it, and not the root key, so that the console and the API can. It only ever raises a quota.
