@@ -119,7 +119,7 @@ func TestADiscardLetsNoHeldUpChangeTakeEffect(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w, n := newTown(t, "laptop", "desktop", "server")
 			laptop, desktop, server := n[0], n[1], n[2]
-			w.depot.SetQuota(1 << 20)
+			w.hasty = laptop
 			w.together(laptop, desktop, func() {
 				for _, name := range []string{"archive", "note", "other", "inbox"} {
 					laptop.put(name, []byte("old"))

@@ -32,11 +32,11 @@ func TestRecoveryTakesTheCheckpointThatChangesFollow(t *testing.T) {
 	w.wantParcels(0)
 }
 
-// notesBehindAVideo has a program edit a file that does not fit the depot, and then one that does.
+// notesBehindAVideo has a program edit a file that never reaches the depot, and then one that does.
 func notesBehindAVideo(t *testing.T) (w *town, laptop, desktop *node) {
 	w, n := newTown(t, "laptop", "desktop")
 	laptop, desktop = n[0], n[1]
-	w.depot.SetQuota(1 << 20)
+	w.hasty = laptop
 	w.together(laptop, desktop, func() { laptop.put("video", []byte("old")); laptop.put("note", []byte("old")) })
 	laptop.inOrder = true
 	w.visit(laptop, func() { laptop.put("video", random(2<<20)); laptop.put("note", []byte("new")) })

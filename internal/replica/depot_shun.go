@@ -115,6 +115,10 @@ func (s *DepotSession) giveUp(x *load, why error) {
 	r := s.r
 	s.drop(x)
 	r.depot.reconsider()
+	if x.replaces != nil {
+		s.leaveUnmerged(x.replaces)
+		return
+	}
 	refusal, _ := errors.AsType[*parcel.Refusal](why)
 	full, passing := errors.Is(why, ErrDepotFull), refusal != nil && refusal.Code == parcel.Missing && s.shunFor == 0
 	s.later, s.shunFor = nil, min(max(2*s.shunFor, minShun), maxShun)

@@ -91,6 +91,8 @@ type town struct {
 	depot *hub.Memory
 	// oldHub has it list no rooms, as a hub of 0.3.1 does.
 	oldHub bool
+	// hasty, if not nil, is a device whose lid is always shut before anything large has left.
+	hasty *node
 }
 
 // newTown returns a circle whose devices have met, and are now all asleep.
@@ -111,6 +113,7 @@ func newTown(t *testing.T, names ...string) (*town, []*node) {
 
 func (w *town) dial(n *node) *line {
 	l := &line{conns: [lane.Count]*hub.Conn{w.depot.Connect(n.self), w.depot.Connect(n.self)}, oldHub: w.oldHub}
+	l.frozen[lane.Bulk] = n == w.hasty
 	l.session = n.ConnectDepot("hub", l)
 	w.others = append(w.others, l.step)
 	return l
@@ -125,7 +128,9 @@ func (w *town) visit(n *node, things ...func()) *line {
 		do()
 		w.run(time.Second)
 	}
-	_ = n.during(n.DepositAll) // The status tells of a refusal too.
+	if n != w.hasty {
+		_ = n.during(n.DepositAll) // The status tells of a refusal too.
+	}
 	if l.hangUp(); l.err != nil {
 		w.t.Fatalf("%s: %v", n.name, l.err)
 	}

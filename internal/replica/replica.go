@@ -73,6 +73,8 @@ type Config struct {
 	// CheckpointAfter, unless zero, is how many needless headers call for a
 	// checkpoint, in place of the usual rule.
 	CheckpointAfter int
+	// MergeAt, unless zero, takes the place of deposit.MergeAt.
+	MergeAt int
 	// Home is as in store.Config.
 	Home disk.FS
 	// Salvage lets whatever is on the disk be read, though the device is

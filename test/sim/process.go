@@ -195,7 +195,7 @@ func (w *world) config(d *device, fsys disk.FS) replica.Config {
 	return replica.Config{
 		Disk: fsys, Circle: w.circle, Verified: cmp.Or(d.seen, w.anchor.seen, w.logs[w.hub != nil][maxFounders]), Tenure: d.tenure, Sign: d.key, KEM: d.kems, Former: d.former,
 		Now:  func() time.Time { return genesis.Add(w.now + d.skew) },
-		Rand: w.bytes, Retention: w.climate.retention, CacheSize: d.cacheSize, CheckpointAfter: w.climate.checkpointAfter, Wake: func(replica.Job) {},
+		Rand: w.bytes, Retention: w.climate.retention, CacheSize: d.cacheSize, CheckpointAfter: w.climate.checkpointAfter, MergeAt: 2 + int(w.Seed%4), Wake: func(replica.Job) {},
 	}
 }
 

@@ -1,0 +1,52 @@
+package deposit
+
+import (
+	"time"
+
+	"lockbox/internal/rules/causal"
+)
+
+// DraftTime is how long after its last sealed version a file that is saved often goes as drafts.
+const DraftTime = time.Hour
+
+// alone reports whether a parcel is this device's, in the shared room, and has one holder.
+func (l *Listing) alone(it *Item) bool {
+	return it.Depositor == l.self && !it.Marks.Own && len(it.Marks.Has) == 0 && it.Label != nil && len(it.Label.Whole) > 0 &&
+		!it.Collected() && !it.Damaged && l.ByMember(it)
+}
+
+// Drafts returns this device's drafts that nobody has collected.
+func (l *Listing) Drafts() (drafts []*Item) {
+	for _, it := range l.items {
+		if it.Marks.Yields && l.alone(it) {
+			drafts = append(drafts, it)
+		}
+	}
+	return drafts
+}
+
+// DraftUntil returns when a version is next to be sealed, or the zero time if its file's uncollected versions take
+// under a sixteenth of the quota. line has it and those, the newest first. It is sealed at once
+// if one of the awaited needs that, since nothing later in the line has been.
+func (l *Listing) DraftUntil(line []causal.Dot, awaited causal.Set) time.Time {
+	var sealed causal.Set
+	var size, last int64
+	earlier := causal.SetOf(line[1:]...)
+	for _, it := range l.items {
+		if !it.Marks.Yields && l.alone(it) && len(it.Label.Whole.Intersect(earlier)) > 0 {
+			size, last = size+it.Size, max(last, it.Label.Time)
+			sealed.AddAll(it.Label.Whole)
+		}
+	}
+	if !l.Ranks() || size == 0 || size < l.Quota/16 {
+		return time.Time{}
+	}
+	for _, d := range line {
+		if sealed.Has(d) {
+			break
+		} else if awaited.Has(d) {
+			return time.Time{}
+		}
+	}
+	return time.Unix(0, last).Add(DraftTime)
+}
