@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/front/api"
 	"lockbox/test/proctest"
 )
 
@@ -320,6 +321,30 @@ func TestCacheThatUpgradesFirstGetsTheFoldedDatabase(t *testing.T) {
 	a.Up()
 	w.Settle(a, cache)
 	wantFolded(t, cache, map[string]string{"d": "1"})
+}
+
+// With two other members, the cache has neither the database nor its log, and so cannot fold them.
+func TestTheMountOpensNoDatabaseWhoseLogIsYetToBeFolded(t *testing.T) {
+	w, a, b, upgrade := oldCircle(t)
+	onMount(t, w, a, `make d; sqlite3 d/n.db 'update t set pad = randomblob(2000)'; log d '1, pad = randomblob(2000)'`)
+	w.Settle(a, b)
+	a.Run("sync", "--wait", "all")
+	cache := w.Node("cache")
+	cache.Join(a)
+	cache.Up("--cache-size", "1")
+	cache.Await("lacks both", func(s api.Status) bool { return s.State == "member" && s.Absent >= 2 })
+	w.Settle(a, b, cache)
+	stop(a, b, cache)
+
+	upgrade()
+	cache.Program = a.Program
+	cache.Up("--cache-size", "1", "--mount", mountOf(w, cache))
+	db := mountOf(w, cache) + "/d/n.db"
+	w.Eventually("the mount lists the database", func() error { _, err := os.Stat(db); return err })
+	if f, err := os.Open(db); err == nil {
+		f.Close()
+		t.Error("it was opened without its log")
+	}
 }
 
 // Release 0.2.0 sets no tie. Here the log's author has also written a later database, which it had forgotten.
