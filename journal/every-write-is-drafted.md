@@ -20,6 +20,7 @@ An early update to a version that the kill took is dropped with that version. Ot
 
 Its draft would double the room that it needs. So at 64 MiB the editor's chunks are synced, and the draft starts again from a reference to them.
 At first that committed the editor, which would have made it forget the version whose chunks a rewrite shares.
+A draft that has been synced [now does the same](bugs/download-needs-twice-its-size.md).
 
 A smaller copy still needs twice its size. With 40 MB free, one of 20 MB failed at `close`, and the old version stayed. Starting the draft again at a quarter of the free room was tried, and taken out:
 the same copies before it then left only 26 MB, perhaps because each restart seals chunks that are then replaced, and it still failed.
