@@ -192,3 +192,35 @@ func TestARemovedDevicesPartsAreLeftWork(t *testing.T) {
 		})
 	}
 }
+
+func TestASmallFileThatHasBegunInPartsEndsSo(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	w.depot.SetQuota(1 << 20)
+	laptop, desktop, second := n[0], n[1], random(600_000)
+	laptop.put("first", random(500_000))
+	sent := w.sit(laptop)
+	laptop.put("second", second)
+	sent += w.sit(laptop, desktop)
+	crossed := laptop.crossed(laptop.book.Content)
+	if _, rest := w.turns(laptop, desktop, "second", second); crossed == 0 || sent+rest > 1_250_000 {
+		t.Fatalf("it took %d bytes, after %d had crossed", sent+rest, crossed)
+	}
+}
+
+func TestACopyThatCannotShowYetIsRememberedAfterARestart(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	laptop.inOrder = true
+	laptop.put("first", random(3*tight/2))
+	save := laptop.put("second", random(tight/4))
+	w.sit(laptop, desktop, laptop)
+	blocked := slices.Clone(laptop.book.Peers[0].Blocked)
+	if !laptop.book.Peers[0].Content.Includes(blocked) || len(blocked) == 0 {
+		t.Fatalf("the desktop reports %+v", laptop.book.Peers[0])
+	}
+	laptop.reboot()
+	if p := laptop.book.Peers[0]; !p.Content.Includes(blocked) || !p.Blocked.Includes(blocked) {
+		t.Fatalf("after a restart it is taken to have %+v", p)
+	}
+	laptop.wantLevel(save, Synced, false)
+}

@@ -19,8 +19,8 @@ type Report struct {
 	ID      circle.DeviceID
 	Headers causal.Set
 	Content causal.Set
-	// These are as in Book. They are not remembered from one run to the next, so neither are
-	// the content and headers of the versions that are blocked.
+	// These are as in Book. From one run to the next, only the blocked copies of files are remembered,
+	// and not the headers of other versions that are blocked.
 	Blocked, Firm causal.Set
 	// asked has a bit for each bucket whose content has been asked for, and not yet told.
 	asked uint32
@@ -132,6 +132,22 @@ func (b *Book) Append(out []byte, frontier causal.Set) []byte {
 		out = causal.AppendSet(append(out, p.ID[:]...), frontier.Minus(p.Headers.Minus(p.Blocked)))
 		return causal.AppendSet(causal.AppendSet(out, p.Headers.Minus(frontier)), p.Showable())
 	})
+}
+
+// AppendBlocked encodes the blocked copies of some versions. Append leaves them out, since 0.3.1 would count them.
+func (b *Book) AppendBlocked(out []byte, among causal.Set) []byte {
+	for _, p := range b.Peers {
+		out = causal.AppendSet(out, p.Blocked.Intersect(p.Headers).Intersect(p.Content).Intersect(among))
+	}
+	return out
+}
+
+// LoadBlocked follows Load. A member that is heard only by its notes does not tell of them again.
+func (b *Book) LoadBlocked(r *compact.Reader) {
+	for _, p := range b.Peers {
+		p.Blocked = causal.ReadSet(r)
+		p.Headers, p.Content = p.Headers.Union(p.Blocked), p.Content.Union(p.Blocked)
+	}
 }
 
 // Load decodes what Append wrote.
