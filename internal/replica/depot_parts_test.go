@@ -224,3 +224,57 @@ func TestACopyThatCannotShowYetIsRememberedAfterARestart(t *testing.T) {
 	}
 	laptop.wantLevel(save, Synced, false)
 }
+
+func TestAFileInPartsMayBeMovedOrDeleted(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "spare")
+	laptop, desktop, video := n[0], n[1], random(2*tight)
+	laptop.put("video", video)
+	sent := w.sit(laptop, desktop)
+	laptop.move("video", "film")
+	w.remove(laptop, n[2])
+	w.connect(laptop, desktop)
+	w.stepUntil(func() bool { return desktop.Log().Epoch() == laptop.Log().Epoch() })
+	w.isolate(laptop)
+	if _, rest := w.turns(laptop, desktop, "film", video); sent+rest > len(video)*11/10 {
+		t.Fatalf("it took %d bytes", sent+rest)
+	}
+
+	laptop.put("other", random(2*tight))
+	w.sit(laptop, desktop, laptop)
+	laptop.remove("other")
+	if w.sit(laptop); len(laptop.depot.listing.Parts()) > 0 {
+		t.Fatal("the parts of a deleted file stay")
+	}
+	if w.sit(desktop, laptop); len(laptop.member(desktop.self).Ranges) > 0 {
+		t.Fatal("the desktop still tells of it")
+	}
+}
+
+func TestPartsStopForADiskThatIsTooSmall(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video, free := n[0], n[1], random(4*tight), int64(3*tight)
+	desktop.reboot(func() { desktop.cfg.Disk = tightDisk{desktop.cfg.Disk, &free} })
+	laptop.put("video", video)
+	w.sit(laptop, desktop)
+	if sent := w.sit(laptop, desktop, laptop, desktop, laptop); sent > tight/16 {
+		t.Fatalf("%d more bytes have been sent", sent)
+	}
+	free = 90 << 20
+	w.sit(desktop)
+	w.turns(laptop, desktop, "video", video)
+}
+
+func TestPartsWaitForALinkThatIsNotMetered(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video := n[0], n[1], random(3*tight/2)
+	laptop.put("video", video)
+	w.sit(laptop)
+	desktop.SetMetered(true)
+	if l := w.visit(desktop); l.down > tight/16 {
+		t.Fatalf("it has downloaded %d bytes", l.down)
+	} else if sent := w.sit(laptop); sent > tight/16 {
+		t.Fatalf("the laptop has sent %d bytes again", sent)
+	}
+	desktop.SetMetered(false)
+	w.turns(laptop, desktop, "video", video)
+}
