@@ -34,18 +34,20 @@ func (c *catchUp) confirms(at lookup.Place) bool {
 	return agreed && !c.awaitsOthers(func(s *Session) bool { return s.flow == nil })
 }
 
-// ErrStarved refuses an answer that a member has said is out of date.
+// ErrStarved refuses an answer that a member or the depot has said is out of date.
 var ErrStarved = fmt.Errorf("another device may have changed this, and there is no room for the news: free some space on this device's disk: %w", ErrCatchingUp)
 
 // Starved reports whether ReadyFor may wait or refuse though Ready does not. It takes no lock.
 func (r *Replica) Starved() bool { return r.catchUp.starved.Load() }
 
 // outdatedAt is for a device whose full disk has cut its start short. It asks the members whose headers
-// do not fit what they have at a place, and fails if that differs.
+// do not fit what they have at a place, and fails if that differs, or if the depot has a change to it.
 func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
 	r := c.r
 	if !c.starved.Load() || len(at.Path) > folder.MaxPath {
 		return false, nil
+	} else if r.depot.outdates(at) {
+		return false, ErrStarved
 	}
 	ours, e := lookup.Describe(r.archive.tree, at)
 	for f := range r.peers.flows() {

@@ -15,3 +15,13 @@
 **Cost.** In that state the first read of each name takes a round trip, and a changed file cannot be read at its old version or deleted on the mount. `lockbox rm` deletes it.
 
 **Test.** `TestStartOnAFullDiskRefusesWhatHasChanged`.
+
+## With only the depot in reach
+
+**Symptom.** The same device, started or woken with its members off, read the depot's parcels, stored none, and served old and deleted files. `sync` exited 0 and said that the depot could not supply them. 0.3.1 does so too.
+
+**Cause.** Only members were asked about a name. A depot cannot be.
+
+**Fix.** The parcels that wait in memory are open, so they say which names and files they change. Those are refused, and `sync` fails. Past 64 MiB of them every name is. The doubt lasts until they are stored: the first try ended it once there was room, and served the old file in between.
+
+**Test.** `TestStartOnAFullDiskRefusesWhatTheDepotHasChanged`.

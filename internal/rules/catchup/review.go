@@ -32,7 +32,7 @@ type Waits interface {
 	Probing() bool
 	// Expects reports whether the content of one of some versions is on its way.
 	Expects(dots causal.Set) bool
-	// ExpectsHeaders reports whether a member that has yet to be Asked has headers for this device.
+	// ExpectsHeaders reports whether a member that has yet to be Asked, or the depot, has headers for this device.
 	ExpectsHeaders() bool
 	// ExpectsRemovals reports whether a checkpoint is about to remove versions.
 	ExpectsRemovals() bool
