@@ -8,3 +8,13 @@
 
 **Tests.** `TestWokenDeviceServesNothingOldWhileItsNetworkComesUp`, `TestWokenDeviceWithNoNetworkWaitsOnlySoLong`, `TestDevicesThatWakeTogetherWaitForTheDepot`,
 `TestReadersThatComeAsADeviceWakesGetWhatItHasMissed`, and the simulator's scenes `waking` and `waking-with-a-depot`.
+
+## Through the kernel's cache of names
+
+**Symptom.** `cat current/f` waited for the waking, and then gave the old file, if `current` was a symbolic link that had been pointed elsewhere, or a directory that had been swapped. It must have been used in the minute before the sleep.
+
+**Cause.** The kernel walks the path from its cache, and only the open reaches the device. The file that it names is unchanged.
+
+**Fix, for links.** Their names are no longer cached, so each use of a link takes one request, which waits. `TestAWakingFollowsNoOldSymbolicLink`.
+
+**Open, for directories.** Not caching them would cost a request for each part of every path. `ESTALE` from an open that has waited would make the kernel walk again. That was not built: it misses a name whose lookup did the waiting, and a device that is far behind confirms the old file without waiting. The script is `waking-opens-a-path-through-a-moved-directory.py`.
