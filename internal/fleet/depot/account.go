@@ -131,10 +131,7 @@ func (a *account) load() error {
 	if err != nil {
 		return err
 	}
-	var pages rules.Pages
-	for _, p := range changes {
-		pages.Append(p)
-	}
+	pages := rules.Join(changes)
 	book, err := rules.Load(a.run(true), pages)
 	if whole = whole && err == nil; !whole {
 		book = rules.Salvage(a.run(false), changes, time.Now())

@@ -22,6 +22,19 @@ func (p *Pages) Append(later Pages) {
 	p.Records, p.Slips = append(p.Records, later.Records...), append(p.Slips, later.Slips...)
 }
 
+// Join puts some end to end, in new memory.
+func Join(all []Pages) Pages {
+	var records, slips int
+	for _, p := range all {
+		records, slips = records+len(p.Records), slips+len(p.Slips)
+	}
+	joined := Pages{make([]byte, 0, records), make([]byte, 0, slips)}
+	for _, p := range all {
+		joined.Append(p)
+	}
+	return joined
+}
+
 // Size returns the number of bytes.
 func (p Pages) Size() int { return len(p.Records) + len(p.Slips) }
 

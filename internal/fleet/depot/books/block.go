@@ -73,6 +73,9 @@ func parseBlock(file []byte, start int) (b block, ok bool) {
 	r := compact.NewReader(rest[:size])
 	b = block{start: start, end: start + headerSize + int(size), claim: r.Bytes()}
 	for r.More() {
+		if len(b.parts) == cap(b.parts) { // Append grows a long slice in small steps.
+			b.parts = slices.Grow(b.parts, len(b.parts))
+		}
 		p := part{circle: circle.ID(r.Fixed(32)), from: r.Uvarint(), to: r.Uvarint(), offset: b.end}
 		p.Records = r.Bytes()
 		b.end += int(r.UpTo(uint64(len(file) - b.end)))
@@ -103,10 +106,10 @@ type chain struct {
 
 // extend adds the parts that are later.
 func (c *chain) extend(parts []part) {
+	c.changes = slices.Grow(c.changes, len(parts))
 	for _, next := range parts {
 		if next.to > c.to {
-			pages := depot.Pages{Records: next.Records, Slips: slices.Clone(next.Slips)} // Erase changes slips where they lie.
-			c.changes, c.to, c.broken = append(c.changes, pages), next.to, c.broken || next.from != c.to
+			c.changes, c.to, c.broken = append(c.changes, next.Pages), next.to, c.broken || next.from != c.to
 		}
 	}
 }

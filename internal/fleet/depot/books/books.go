@@ -128,7 +128,11 @@ func (b *Books) Read(id circle.ID) (changes []depot.Pages, whole bool, err error
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	filed := len(all.changes)
 	all.extend(s.tail)
+	for i := filed; i < len(all.changes); i++ { // Erase changes the tail's slips where they lie.
+		all.changes[i].Slips = slices.Clone(all.changes[i].Slips)
+	}
 	whole = !all.broken && (clean || all.to > s.filed) // The journal has all that a power cut can tear.
 	if s.revision = max(s.revision, all.to); len(s.tail) > 0 {
 		s.revision = max(s.revision, s.tail[len(s.tail)-1].to)
