@@ -27,6 +27,7 @@ type runCommand struct {
 	PerProcess int           `default:"250" help:"The most devices that share a process."`
 	Hubs       int           `default:"3" help:"How many hubs to run, if the workload has no regions."`
 	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
+	AllAtOnce  bool          `help:"After the load, start the devices that have slept through it all at once, and not in turns."`
 	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
 
@@ -108,7 +109,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	if c.HubsApart && len(c.Hosts) <= c.Hubs {
 		return shard.Config{}, fmt.Errorf("--hubs-apart needs more hosts than the %d hubs", c.Hubs)
 	}
-	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
+	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, AllAtOnce: c.AllAtOnce, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
 	if c.Processes {
 		setting.PerProcess = 1
 	}

@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 // matters. So it has one right outcome however late any of them comes.
 const smoke = "testdata/any-pace.json"
 
-func command(t *testing.T, args ...string) *exec.Cmd {
+func command(t testing.TB, args ...string) *exec.Cmd {
 	if runtime.GOOS != "linux" {
 		t.Skip("the lab runs on Linux")
 	}
@@ -109,6 +109,15 @@ func TestDaysInShards(t *testing.T) {
 	r := inShards(t, "testdata/short-days.json", 9100)
 	checkPromises(t, r)
 	if r.Days == nil || r.ThereOf < 30 || r.ThereBest <= r.ThereBestNoDepot || r.TookWorkOf != 2 || r.Synced.Count == 0 || r.Synced.Never > 0 || r.TurnedAway == 0 {
+		t.Errorf("the run fell short:\n%s", r.Table())
+	}
+}
+
+func TestAllDormantDevicesReturnAtOnce(t *testing.T) {
+	t.Parallel()
+	r := lab(t, "run", "testdata/drawers.json", "--all-at-once", "--dir", t.TempDir())
+	checkPromises(t, r)
+	if r.Rewrapped.Count != 5 || r.Rewrapped.Never+r.Errors > 0 {
 		t.Errorf("the run fell short:\n%s", r.Table())
 	}
 }

@@ -176,7 +176,10 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	go serve()
 	go p.recordUsage(ctx, fmt.Sprint("devices ", p.Seat.Process), func() int { return len(actors) })
 	var all, dormant sync.WaitGroup
-	var setups, returns turns
+	setups, returns := newTurns(turnsAtOnce), newTurns(turnsAtOnce)
+	if p.AllAtOnce {
+		returns = newTurns(len(actors))
+	}
 	playing, cancel := p.untilFinish(ctx)
 	defer cancel()
 	for _, a := range actors {

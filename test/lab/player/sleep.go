@@ -53,11 +53,13 @@ type turns struct {
 
 type turn struct{ before, begun, running chan struct{} }
 
+func newTurns(atOnce int) *turns {
+	q := &turns{make(chan struct{}), make(chan struct{}, atOnce)}
+	close(q.last)
+	return q
+}
+
 func (q *turns) next() *turn {
-	if q.last == nil {
-		q.last, q.running = make(chan struct{}), make(chan struct{}, turnsAtOnce)
-		close(q.last)
-	}
 	t := &turn{q.last, make(chan struct{}), q.running}
 	q.last = t.begun
 	return t

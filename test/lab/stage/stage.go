@@ -22,6 +22,8 @@ type Setting struct {
 	HubsApart bool
 	// Freeze is when the first hub is paused, or 0.
 	Freeze time.Duration
+	// AllAtOnce has the dormant devices return together.
+	AllAtOnce bool
 	// PerProcess is the most devices that share a process.
 	PerProcess int
 	// Signals makes kills and pauses real. It needs one device to a process.
