@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/client"
@@ -31,6 +32,7 @@ type Device struct {
 	Welcomed  func()                   // if set before Start, is called when a hub takes the device
 	Condition func() dossier.Condition // if set before Start, is what the device reports
 	Serial    string                   // likewise, if it has a Condition
+	Gate      *pace.Gate               // if set before Start, holds back its connections
 
 	Offboarded atomic.Bool // a hub has proved that its circle is closed
 	Answered   atomic.Bool
@@ -157,7 +159,7 @@ func (d *Device) Start(ctx context.Context, network link.Network) {
 	d.met = map[circle.DeviceID][]string{}
 	d.Client = client.New(client.Config{
 		Key: d.Key, Circle: d.log.ID(), Hubs: d.hubs, Network: network,
-		Log: d.Log, Merge: d.Merge, Condition: d.Condition, Serial: d.Serial,
+		Log: d.Log, Merge: d.Merge, Condition: d.Condition, Serial: d.Serial, Gate: d.Gate,
 		Answered: func(answered bool) {
 			if d.Answered.Store(answered); answered && d.Welcomed != nil {
 				d.Welcomed()

@@ -31,6 +31,12 @@ func Poke(c chan<- struct{}) {
 // Jitter returns a random time between half of d and half as much again.
 func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 
+// Rest returns the time to the next look at something that was last stirred at some moment. It
+// grows with the quiet, up to a quarter of a minute, so that an idle process seldom wakes.
+func Rest(least time.Duration, stirred time.Time) time.Duration {
+	return max(least, min(time.Since(stirred)/2, 15*time.Second))
+}
+
 // GrowStack is the first call of a new goroutine that a save waits for. Left to itself
 // the stack would double several times, with ever more frames to move.
 //

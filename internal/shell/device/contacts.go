@@ -170,9 +170,8 @@ func (d *Device) observe(log *circle.Log, s replica.Status) map[string]contact {
 	return d.contacts.observe(log, s, d.Peers(), onHub, d.home.Now())
 }
 
-// saveContacts is called at each tick, and when the device stops.
+// saveContacts follows observe at each tick, and when the device stops.
 func (d *Device) saveContacts() {
-	d.observe(d.replicaStatus())
 	if err := d.contacts.save(d.home.Disk, d.ctx.Err() != nil); err != nil {
 		d.home.Logger.Debug("cannot save when members were last heard from", "error", err)
 	}

@@ -89,6 +89,9 @@ func (c *depotCaller) overtakeLate(ctx context.Context, l *depotLink, keeper org
 
 // challenge dials the rivals, and hands over to the first that answers if the call is still worth leaving.
 func (c *depotCaller) challenge(ctx context.Context, l *depotLink, rivals []org.Hub, why error, worthLeaving func() bool) {
+	if c.gate.Try(pace.ToSpares) > 0 { // It may be this process that is slow.
+		return
+	}
 	if pipe, err := c.hub.DialAnyDepot(ctx, rivals); err == nil && worthLeaving() {
 		l.handOver(pipe, why)
 	} else if err == nil {
@@ -130,7 +133,7 @@ func (c *depotCaller) upgrade(ctx context.Context, l *depotLink, keeper org.Hub)
 	if c.hub.MissedQUIC(keeper) {
 		pause = 0
 	}
-	for ; pace.Sleep(ctx, pause); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
+	for ; pace.Sleep(ctx, pause) && c.gate.Pass(ctx, pace.ToSpares); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
 		if pipe, err := c.hub.DialDepotByQUIC(ctx, keeper); err == nil {
 			l.handOver(pipe, errUpgraded)
 		}

@@ -19,7 +19,7 @@ func (d *Device) watch(stillThere func() error) error {
 	var logged replica.Status
 	var outdated []circle.DeviceID
 	var damaged int
-	for {
+	for ticked := false; ; {
 		changed := d.replica.Changed(replica.Membership)
 		if err := d.replica.Err(); err != nil {
 			return errors.Join(err, stillThere(), d.disconnect())
@@ -27,6 +27,10 @@ func (d *Device) watch(stillThere func() error) error {
 		log, status := d.replicaStatus()
 		d.latch.notice(log)
 		d.observe(log, status)
+		if ticked {
+			d.saveContacts()
+			ticked = false
+		}
 		if status.State != logged.State || status.Epoch != logged.Epoch {
 			d.home.Logger.Info("membership", "state", status.State, "epoch", d.Log().EpochString(), "members", len(d.Log().Members()))
 			logged = status
@@ -56,8 +60,9 @@ func (d *Device) watch(stillThere func() error) error {
 			if err := cmp.Or(stillThere(), d.ignored.err()); err != nil {
 				return errors.Join(err, d.disconnect())
 			}
-			d.saveContacts()
+			ticked = true
 		case <-d.ctx.Done():
+			d.observe(d.replicaStatus())
 			d.saveContacts()
 			return nil
 		}

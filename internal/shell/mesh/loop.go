@@ -2,6 +2,8 @@ package mesh
 
 import (
 	"time"
+
+	"lockbox/internal/base/pace"
 )
 
 const (
@@ -52,10 +54,23 @@ func (m *Mesh) loop(changed <-chan struct{}) {
 			m.gossip.recheck = time.Time{}
 			m.checkSessions(now)
 		}
-		next := earlier(m.gossip.recheck, earlier(m.rota.dialDue(now), m.lastTick.Add(tick)))
+		next, missing := earlier(m.gossip.recheck, m.lastTick.Add(tick)), m.rota.missesAny()
 		m.mu.Unlock()
-		timer.Reset(next.Sub(now))
+		if missing {
+			next = earlier(m.dialDue(), next)
+		}
+		timer.Reset(time.Until(next))
 	}
+}
+
+// dialDue starts the rounds that are due, unless the process is short of CPU. It returns when to call again, or zero.
+func (m *Mesh) dialDue() time.Time {
+	if wait := m.cfg.Gate.Try(pace.ToMembers); wait > 0 {
+		return time.Now().Add(wait)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.rota.dialDue(time.Now())
 }
 
 // Woke says that the machine has been asleep. The loop would notice only at its next tick,

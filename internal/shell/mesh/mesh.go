@@ -41,6 +41,9 @@ type Config struct {
 	// Upload and Download limit all sessions together. They may be nil.
 	Upload, Download *link.Limit
 
+	// Gate, which may be nil, is passed before dials and pings.
+	Gate *pace.Gate
+
 	Log func() *circle.Log
 	// Changed returns a channel that is closed when Log may have changed.
 	Changed func() <-chan struct{}

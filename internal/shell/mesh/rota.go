@@ -106,6 +106,16 @@ func (r *rota) hurryAll() {
 	}
 }
 
+// missesAny reports whether some peer is to be dialled, now or later.
+func (r *rota) missesAny() bool {
+	for _, p := range r.roster.peers {
+		if p.needsDial() {
+			return true
+		}
+	}
+	return false
+}
+
 // dialDue starts the rounds that are due, and returns when the next one is.
 func (r *rota) dialDue(now time.Time) (next time.Time) {
 	for _, p := range r.roster.peers {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
@@ -19,9 +20,10 @@ import (
 const repeatFor = 2 * time.Second
 
 var (
-	errRepeated  = errors.New("an earlier query has been sent again")
-	errNoQuery   = errors.New("there is no such keeper, or no UDP")
-	errUnchecked = errors.New("the hub could not ask the circle's keepers")
+	errRepeated   = errors.New("an earlier query has been sent again")
+	errNoQuery    = errors.New("there is no such keeper, or no UDP")
+	errShortOfCPU = errors.New("the reply would be read too late to count")
+	errUnchecked  = errors.New("the hub could not ask the circle's keepers")
 )
 
 // A query is one that awaits its reply.
@@ -42,6 +44,8 @@ func (c *Client) Query(ctx context.Context, nth int) ([]circle.RecordID, error) 
 	hubs := c.Keepers()
 	if c.cfg.SendDatagram == nil || nth >= len(hubs) {
 		return nil, errNoQuery
+	} else if c.cfg.Gate.Try(pace.ToHub) > 0 {
+		return nil, errShortOfCPU
 	}
 	if q := c.lastQuery[nth].Load(); q != nil && q.hub.Is(hubs[nth]) && q.ctx.Err() == nil && time.Since(q.made) < repeatFor {
 		q.send()
