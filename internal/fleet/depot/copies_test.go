@@ -28,7 +28,7 @@ func TestALargeFileIsPassedOnAsItComes(t *testing.T) {
 			}
 			w.Pass(5 * time.Second)
 			for _, h := range w.Hubs {
-				if got, want := w.size(home(h)+"/depot/packs"), (i+1)*chunkSize; got != want {
+				if got, want := w.size(home(h)+"/depot/packs"), (i+1)*chunkSize; got < want || got >= want+chunkSize { // Runs are padded to whole pages.
 					t.Fatalf("%s has %d bytes of the first %d", h.Host, got, want)
 				}
 			}

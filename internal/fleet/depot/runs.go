@@ -106,7 +106,7 @@ func (t *talk) endRun(flush bool) error {
 			runs.Put(r)
 		}()
 		p.run = nil
-		places, err := d.bulk.PutRun(r.data, r.sizes)
+		places, err := t.write(r)
 		if err != nil {
 			d.complain("write a pack", err)
 			return errors.Join(t.enterStored(), t.refuse(r))
@@ -114,12 +114,24 @@ func (t *talk) endRun(flush bool) error {
 		for i, place := range places {
 			p.stored = append(p.stored, storedChunk{r.ids[i], place})
 		}
-		d.bulk.Pace(places...)
 	}
 	if !flush {
 		return nil
 	}
 	return t.enterStored()
+}
+
+// write leaves in the cache only what is about to be passed on, or is too short to be worth a wait for the disk.
+func (t *talk) write(r *run) ([]rules.Place, error) {
+	d := t.account.depot
+	if others, _ := d.hub.Keepers(t.account.id); len(r.data) >= packs.RunSize/4 && (t.withKeeper() || len(others) == 0) {
+		return d.bulk.PutAside(r.data, r.sizes)
+	}
+	places, err := d.bulk.PutRun(r.data, r.sizes)
+	if err == nil {
+		d.bulk.Pace(places...)
+	}
+	return places, err
 }
 
 // refuse tells the other end that there was no room for a run.

@@ -120,5 +120,5 @@ func NewResumer(key ed25519.PrivateKey, protos ...string) Resumer {
 // Server is the function of that name, with no timeout but ctx. The connection's ConnectionState().DidResume says
 // that the client's key rests on a ticket, which anyone with the server's key could have made.
 func (r Resumer) Server(ctx context.Context, raw net.Conn) (*tls.Conn, [32]byte, error) {
-	return handshake(ctx, tls.Server(raw, r.cfg))
+	return handshake(ctx, tls.Server(&socket{Conn: raw}, r.cfg))
 }

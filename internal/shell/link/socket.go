@@ -27,7 +27,7 @@ type socket struct {
 	behind chan error // the outcome of a write that flush left running
 }
 
-// WriteWhole is t.Write. If t was dialled here, that takes one system call however many records it makes.
+// WriteWhole is t.Write. That takes one system call however many records it makes.
 // Calls must not overlap.
 func WriteWhole(t *tls.Conn, b []byte) (int, error) {
 	s, ok := t.NetConn().(*socket)
@@ -39,8 +39,8 @@ func WriteWhole(t *tls.Conn, b []byte) (int, error) {
 	return n, cmp.Or(s.flush(nil), err)
 }
 
-// ReadWhole is t.Read for a caller who knows that enough is on its way to fill b. If t was dialled here,
-// it asks the kernel for that at once.
+// ReadWhole is t.Read for a caller who knows that enough is on its way to fill b.
+// It asks the kernel for that at once.
 func ReadWhole(t *tls.Conn, b []byte) (int, error) {
 	if s, ok := t.NetConn().(*socket); ok && len(b) > recordLen {
 		s.expected = len(b)

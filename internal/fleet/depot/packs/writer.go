@@ -24,6 +24,8 @@ const (
 	// writeStep is how much is written before the disk is told to start on it, so
 	// that no queue builds up there for an eviction's sync to wait behind.
 	writeStep = 1 << 20
+	// cacheStep is the most for one write. For more, Linux takes larger pages, which a virtual machine must often get from its host.
+	cacheStep = 128 << 10
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -32,6 +34,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // It is safe for concurrent use.
 type Writer struct {
 	packs   *Packs
+	claims  bool // are worth their checksums
 	syncing lock.Turn
 	failed  error // a sync did, so no later one may be trusted
 	claim   []byte
@@ -50,8 +53,11 @@ type openPack struct {
 	sum          uint32 // of what is not synced
 }
 
-// NewWriter returns a Writer with no pack yet.
-func (p *Packs) NewWriter() *Writer { return &Writer{packs: p, syncing: lock.NewTurn()} }
+// NewWriter returns a Writer with no pack yet. It may not be used for PutAside.
+func (p *Packs) NewWriter() *Writer { return &Writer{packs: p, syncing: lock.NewTurn(), claims: true} }
+
+// NewBulkWriter returns one that may, and may not be used for SyncWith.
+func (p *Packs) NewBulkWriter() *Writer { return &Writer{packs: p, syncing: lock.NewTurn()} }
 
 // Put appends bytes. They count as used until they are freed.
 func (w *Writer) Put(data []byte) (depot.Place, error) {
@@ -64,6 +70,31 @@ func (w *Writer) Put(data []byte) (depot.Place, error) {
 
 // PutRun is Put for the pieces of data that have these sizes. They stay together.
 func (w *Writer) PutRun(data []byte, sizes []int) ([]depot.Place, error) {
+	return w.put(data, sizes, func(k *openPack) (err error) {
+		for at := 0; at < len(data) && err == nil; at += cacheStep {
+			_, err = k.file.WriteAt(data[at:min(at+cacheStep, len(data))], k.size+int64(at))
+		}
+		return err
+	})
+}
+
+// PutAside is PutRun for what will not be read soon, and needs no Pace. It is cheaper
+// if data starts a page, and may then overwrite its spare capacity to the end of one.
+func (w *Writer) PutAside(data []byte, sizes []int) ([]depot.Place, error) {
+	return w.put(data, sizes, func(k *openPack) (err error) {
+		k.size = wholePages(k.size)
+		padded := append(data, make([]byte, wholePages(int64(len(data)))-int64(len(data)))...)
+		for at := 0; at < len(padded) && err == nil; at += 2 * writeStep {
+			err = disk.WriteAround(k.file, padded[at:min(at+2*writeStep, len(padded))], k.size+int64(at))
+		}
+		return err
+	})
+}
+
+func wholePages(size int64) int64 { return (size + disk.Page - 1) / disk.Page * disk.Page }
+
+// put calls write to store data at the pack's size.
+func (w *Writer) put(data []byte, sizes []int, write func(*openPack) error) ([]depot.Place, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.current == nil || w.current.size >= packSize {
@@ -72,16 +103,19 @@ func (w *Writer) PutRun(data []byte, sizes []int) ([]depot.Place, error) {
 		}
 	}
 	k := w.current
-	if _, err := k.file.WriteAt(data, k.size); err != nil {
+	if err := write(k); err != nil {
 		return nil, err
 	}
 	if k.size == 0 {
 		k.since = time.Now()
 	}
+	if w.claims {
+		k.sum = crc32.Update(k.sum, castagnoli, data)
+	}
 	places, rest := make([]depot.Place, len(sizes)), data
 	for i, size := range sizes {
 		places[i] = depot.PlaceAt(k.id, uint32(k.size), rest[:size])
-		k.size, k.sum, rest = k.size+int64(size), crc32.Update(k.sum, castagnoli, rest[:size]), rest[size:]
+		k.size, rest = k.size+int64(size), rest[size:]
 	}
 	w.packs.update(k.id, func(p *pack) { p.size, p.live = k.size, p.live+int64(len(data)) })
 	return places, nil
