@@ -107,6 +107,8 @@ func (w *world) lie() {
 	}
 }
 
+func (d *device) boasts() bool { return d.stolen != nil && d.stolen.asked != nil }
+
 // boast makes a lying thief's reports and answers claim every version. Of two
 // messages of one type in a frame, the later counts.
 func (e *end) boast(frame []byte, d *protocol.Data) []byte {

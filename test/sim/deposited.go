@@ -90,6 +90,8 @@ type promise struct {
 	log   *circle.Log
 	// claimed has the texts that thieves had claimed by then, if it took a lying one for a member.
 	claimed map[*text]bool
+	// vouched has the headers for which it had only a liar's word: see vouchedByLiars.
+	vouched causal.Set
 }
 
 // noteDeposited notes a save at the instant that it could be called deposited, and reports that.
@@ -105,14 +107,24 @@ func (p *process) noteDeposited(s *save) bool {
 		return false
 	}
 	w.note(p.device, "deposited", s.last.ID.String()[:6])
-	s.deposit = &promise{heard: maps.Clone(p.heard), log: p.seen}
-	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.stolen != nil && d.stolen.asked != nil && p.seen.Live(d.id()) }) {
+	s.deposit = &promise{heard: maps.Clone(p.heard), log: p.seen, vouched: w.vouchedByLiars(s, holders)}
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.boasts() && p.seen.Live(d.id()) }) {
 		s.deposit.claimed = w.ledger.boasts()
 	}
 	if p.visit != nil && p.replica.Status().Depot.Open > 0 {
 		s.deposit.listedAt = p.visit.began
 	}
 	return true
+}
+
+// vouchedByLiars returns a save's last version with its past, if a verdict names other holders of that, and all are
+// lying thieves. To claim a copy that shows is to claim those headers.
+func (w *world) vouchedByLiars(s *save, holders []circle.DeviceID) causal.Set {
+	others := slices.DeleteFunc(slices.Clone(w.devices), func(d *device) bool { return d == s.by || !slices.Contains(holders, d.id()) })
+	if len(others) == 0 || slices.ContainsFunc(others, func(d *device) bool { return !d.boasts() }) {
+		return nil
+	}
+	return w.watch.twin.past(causal.SetOf(s.last.Dot), true)
 }
 
 // checkDeposited requires that the other members would come to show some saves, if their author were lost this instant.

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"bytes"
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/replica/protocol"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
@@ -59,6 +62,13 @@ var depositDoctorings = []doctoring{
 		r.saved.text.boasted = true
 		return r.whyNoBytes(&depots{})
 	}},
+	{restedOnALie, "the verdict names only the author", headerOnALiarsWord(func(_ *record, holders *[]*device, _ *gap) { *holders = (*holders)[:1] })},
+	{restedOnALie, "the verdict names an honest member too", headerOnALiarsWord(func(r *record, holders *[]*device, _ *gap) { *holders = append(*holders, r.b) })},
+	{restedOnALie, "the thief that it names does not lie", headerOnALiarsWord(func(_ *record, holders *[]*device, _ *gap) { (*holders)[1].stolen.asked = nil })},
+	{restedOnALie, "the claimed version does not follow the header", headerOnALiarsWord(func(r *record, _ *[]*device, g *gap) {
+		later, _ := r.put("later")
+		g.headers = later.versions
+	})},
 	{"holds", "a header is missing too, which no fault struck", func(r *record, explained bool) excuse {
 		g := gap{contents: r.saved.versions}
 		if r.saved.deposit = new(promise); !explained {
@@ -67,6 +77,8 @@ var depositDoctorings = []doctoring{
 		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: &depots{harms: []harm{{&deposit.Label{Whole: r.saved.versions}, r.tick()}}}}
 		return holdsIf(w.explainsEach(r.saved, g, nil))
 	}},
+	{lostByAKeeper, "of two headers that an orphan lacks, it lost one", orphaned(func(r *record, h *harm) { h.Dots = r.saved.versions })},
+	{lostByAKeeper, "an orphan lacks its bytes too, which it did not lose", orphaned(func(_ *record, h *harm) { h.Whole = nil })},
 	{"holds", "the listing was true of that parcel", func(_ *record, explained bool) excuse {
 		truth := []parcel.Entry{{ID: parcel.ID{1}}, {ID: parcel.ID{2}}}
 		said := []parcel.Entry{{ID: parcel.ID{1}, Gone: explained}}
@@ -96,6 +108,40 @@ var depositDoctorings = []doctoring{
 func (r *record) whyNoBytes(d *depots) excuse {
 	w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: d, devices: []*device{r.a, r.b}}
 	return w.whyUndeposited(r.saved, gap{contents: r.saved.versions}, w.devices)
+}
+
+// headerOnALiarsWord has the report's header nowhere, and a verdict whose holders are its author and a liar.
+func headerOnALiarsWord(spoil func(r *record, holders *[]*device, g *gap)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		liar := &device{index: 2, stolen: &theft{asked: map[*device]*protocol.Copies{}}}
+		w := &world{watch: watch{twin: r.headers}, depots: new(depots), devices: []*device{r.a, r.b, liar}}
+		for i, d := range w.devices {
+			d.key = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(i)}, ed25519.SeedSize))
+		}
+		holders, g := []*device{r.a, liar}, gap{headers: r.saved.versions}
+		if !explained {
+			spoil(r, &holders, &g)
+		}
+		var ids []circle.DeviceID
+		for _, d := range holders {
+			ids = append(ids, d.id())
+		}
+		r.saved.deposit = &promise{vouched: w.vouchedByLiars(r.saved, ids)}
+		return w.whyUndeposited(r.saved, g, w.devices[:2])
+	}
+}
+
+// orphaned has an edit of the report, of which and of whose past no member or depot has anything.
+func orphaned(spoil func(*record, *harm)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		edit, _ := r.put("report", r.report)
+		h := harm{&deposit.Label{Dots: edit.versions.Union(r.saved.versions), Whole: edit.versions}, r.tick()}
+		if edit.deposit = new(promise); !explained {
+			spoil(r, &h)
+		}
+		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: &depots{harms: []harm{h}}}
+		return w.whyOrphaned(edit, nil)
+	}
 }
 
 func harmedDeposit(spoil func(*harm, *promise)) func(*record, bool) excuse {
