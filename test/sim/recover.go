@@ -93,7 +93,8 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 			left.Add(dot)
 		}
 	}
-	left.AddAll(w.contentsLeftBy(id, p.visit.keeper.Parcels()).Intersect(here.current))
+	contents := w.contentsLeftBy(id, p.visit.keeper.Parcels()).Intersect(here.inEffect)
+	left.AddAll(contents.Intersect(here.current))
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
 		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) {
 			whole = all.offered.Has(d) && w.checkContent(slices.Concat(all.chunks, all.deposited), h.content) == nil
@@ -105,7 +106,7 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 		return here.inEffect.Has(d), w.lacks(causal.SetOf(d), all).empty()
 	})
 	if why == "" && len(whole) == 0 {
-		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })
+		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Union(contents).Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })
 	}
 	if why == "" {
 		w.fail(Durable, "%v calls what %.6s has left incomplete, and does not take %v, which lack nothing", p.device, id, whole)
