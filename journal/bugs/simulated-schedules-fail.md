@@ -25,6 +25,8 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8600018557, at 1b88e08b | `sync` says that a file has no copy | [Fixed](metered-sync-calls-a-replaced-file-lost.md). |
 | 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost. |
 | 8600027151, at af5cf34b | A change is called deposited, and does not show | The check. The verdict was true, six seconds earlier. It named two holders and so was left to the checks of synced, which the save was not. Such a verdict is now rehearsed at once. |
+| 8600058693, at 6faf30e4; 8600066128, at bded62e2; 8600069694, at 5cf5f5f7; 8600072665 and 8600073677, at dafb59d9 | The same | The check, since it rehearses such verdicts. In each a stolen member claims a file that it lacks, which passes for synced, as the threat model allows. It has the file's new directory and does not claim that, so the save is deposited and not synced. Only claimed bytes were excused. Headers now are too, if the verdict names no holder but liars. The depot's rooms, marks and parts play no part. |
+| 8600050842, at 889d94c1 | A recovery is called incomplete | The check. A cache has no room for a replaced content that was deposited without its header, and says so. `checkIncomplete` knew only the current ones. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 

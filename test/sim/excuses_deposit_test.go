@@ -77,7 +77,7 @@ var depositDoctorings = []doctoring{
 		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: &depots{harms: []harm{{&deposit.Label{Whole: r.saved.versions}, r.tick()}}}}
 		return holdsIf(w.explainsEach(r.saved, g, nil))
 	}},
-	{lostByAKeeper, "of two headers that an orphan lacks, it lost one", orphaned(func(r *record, h *harm) { h.Dots = r.saved.versions })},
+	{lostByAKeeper, "an orphan lacks another header too", orphaned(func(r *record, h *harm) { h.Dots.Remove(r.report.Dot) })},
 	{lostByAKeeper, "an orphan lacks its bytes too, which it did not lose", orphaned(func(_ *record, h *harm) { h.Whole = nil })},
 	{"holds", "the listing was true of that parcel", func(_ *record, explained bool) excuse {
 		truth := []parcel.Entry{{ID: parcel.ID{1}}, {ID: parcel.ID{2}}}
@@ -135,7 +135,7 @@ func headerOnALiarsWord(spoil func(r *record, holders *[]*device, g *gap)) func(
 func orphaned(spoil func(*record, *harm)) func(*record, bool) excuse {
 	return func(r *record, explained bool) excuse {
 		edit, _ := r.put("report", r.report)
-		h := harm{&deposit.Label{Dots: edit.versions.Union(r.saved.versions), Whole: edit.versions}, r.tick()}
+		h := harm{&deposit.Label{Dots: r.headers.past(edit.versions, true), Whole: edit.versions}, r.tick()}
 		if edit.deposit = new(promise); !explained {
 			spoil(r, &h)
 		}
