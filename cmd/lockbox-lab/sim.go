@@ -29,7 +29,7 @@ type simCommand struct {
 }
 
 func (c *simCommand) Run(ctx context.Context) error {
-	if c.Scene != "" && !slices.Contains(sim.Scenes(), c.Scene) {
+	if c.Scene != "" && (c.Scene != sim.AllTight || c.Trace) && !slices.Contains(sim.Scenes(), c.Scene) {
 		return fmt.Errorf("no scene is called %q: choose from %q", c.Scene, sim.Scenes())
 	}
 	if c.Trace || c.CrashAt > 0 {

@@ -26,7 +26,11 @@ func (r *Replica) sending(waiting deposit.Backlog) progress.Reading {
 		look.Traffic = r.sent.Load()
 	}
 	p, listing := r.headways.sending.Read(look), &r.depot.listing
-	if left := p.Bytes - p.Done; !r.peers.anyFlow() && left > 0 && (left > listing.Quota || errors.Is(r.depot.refusal, ErrDepotFull)) {
+	switch left := p.Bytes - p.Done; {
+	case r.peers.anyFlow() || p.Bytes == 0:
+	case left == 0 && len(listing.Parts()) > 0: // The last parts wait to be collected.
+		p.Sittings = 1
+	case left > listing.Quota || left > 0 && errors.Is(r.depot.refusal, ErrDepotFull):
 		p.Sittings = progress.Sittings(left, listing.Used, listing.Quota)
 	}
 	return p

@@ -2,6 +2,13 @@ package replica
 
 import "testing"
 
+func TestADraftThatRestsInTheDepotIsNotAtRisk(t *testing.T) {
+	d := newDeck(t, true)
+	if s := d.laptop.Status(); s.Unsynced != 1 || s.Deposited != 0 || s.Depot.Waiting.Bytes != 0 || !s.Depot.Waiting.Since.IsZero() {
+		t.Errorf("%d files are unsynced, %d deposited, and %+v waits", s.Unsynced, s.Deposited, s.Depot.Waiting)
+	}
+}
+
 func TestBothEndsCountTheSittingsThatALargeFileStillTakes(t *testing.T) {
 	const quota, size = 4 << 20, 10 << 20
 	w, n := newTown(t, "laptop", "desktop")
@@ -13,7 +20,7 @@ func TestBothEndsCountTheSittingsThatALargeFileStillTakes(t *testing.T) {
 		var out, in Headway
 		w.visit(laptop, func() { out = laptop.Status().Headway })
 		w.visit(desktop, func() { in = desktop.Status().Headway })
-		if in.Fetching.Sittings != left-1 || left > 1 && out.Sending.Sittings != left {
+		if in.Fetching.Sittings != left-1 || out.Sending.Sittings != left {
 			t.Fatalf("with %d sittings left, the laptop says %+v, and then the desktop %+v", left, out.Sending, in.Fetching)
 		}
 		if want := int64(4-left) * quota; left > 1 && (in.Fetching.Bytes != size || in.Fetching.Done != out.Sending.Done || out.Sending.Done < want*3/4 || out.Sending.Done > want) {

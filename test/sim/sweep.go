@@ -18,7 +18,7 @@ type Sweep struct {
 	First, Seeds uint64
 	Workers      int
 	// Scene, unless empty, is played in place of random scripts. Without one, every tenth
-	// seed also plays each scene of aimedAtDeposits.
+	// seed also plays each scene of aimedAtDeposits, and every twentieth one of tightScenes.
 	Scene string
 	// EveryWrite runs each seed again for each of its disk changes, cutting the
 	// power at that change.
@@ -87,10 +87,15 @@ func (s Sweep) Run(ctx context.Context) Report {
 // scenesOf returns what the nth seed plays, counting from 1. The scenes are beside its random script, so that
 // adding one shifts no seed.
 func (s Sweep) scenesOf(n uint64) []string {
-	if s.Scene != "" || n%10 != 0 {
-		return []string{s.Scene}
+	switch {
+	case s.Scene == AllTight:
+		return []string{tightScenes[(s.First+n-1)%uint64(len(tightScenes))]}
+	case s.Scene == "" && n%10 == 0:
+		return append([]string{""}, aimedAtDeposits...)
+	case s.Scene == "" && n%20 == 5:
+		return []string{"", tightScenes[n/20%uint64(len(tightScenes))]}
 	}
-	return append([]string{""}, aimedAtDeposits...)
+	return []string{s.Scene}
 }
 
 // runGuarded abandons the goroutine of a schedule that is stuck in the replica.

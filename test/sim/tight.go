@@ -22,6 +22,11 @@ const (
 	tiny = 200
 )
 
+// AllTight stands in a Sweep for each of tightScenes in turn.
+const AllTight = "tight"
+
+var tightScenes = []string{"tight-two", "tight-spare", "tight-three", "tight-late", "tight-rough"}
+
 // A household says who takes turns.
 type household struct {
 	inUse int

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -11,17 +10,13 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/parcel"
 )
 
 // This file has the checks of a depot that is short of room. Their numbers are those of docs/simulator.md.
-
-// checks reports whether the product keeps a check yet. LOCKBOX_SIM_CHECKS turns on others, as in "238".
-func checks(n int) bool {
-	return strings.Contains("134567"+os.Getenv("LOCKBOX_SIM_CHECKS"), fmt.Sprint(n))
-}
 
 // roomChecks is what they remember.
 type roomChecks struct {
@@ -55,8 +50,9 @@ func (r *rota) checkSitting() {
 			whole = append(whole, fmt.Sprintf("%.3x/%d", e.Content.Sum[:], e.Content.Size)) // Names are drawn in a conflict.
 		}
 	}
+	slices.Sort(whole)
 	r.had = append(r.had, whole)
-	if checks(8) && !r.disturbed && !r.crowded {
+	if !r.disturbed && !r.crowded {
 		r.checkSmallSaves()
 	}
 }
@@ -157,9 +153,9 @@ func (r *rota) checkTaken() {
 		if s.deposit != nil || s.text == nil || len(s.text.removals) > 0 || !strings.HasPrefix(s.path, hidden("new")) {
 			continue
 		}
-		if size := len(s.text.data); checks(2) && size <= tiny && !r.crowded {
+		if size := len(s.text.data); size <= tiny && !r.crowded {
 			r.fail(Durable, "2: %v is small and is not deposited, though its author has room", s)
-		} else if checks(9) && size <= r.quota/16 && shared+size <= r.quota*13/16 {
+		} else if size <= r.quota/16 && shared+size <= r.quota*13/16 {
 			r.fail(Durable, "9: %v is kept out of the depot by what is worth less", s)
 		}
 	}
@@ -201,32 +197,46 @@ func (s *save) followsAnEditWithoutItsBase(d *device) bool {
 	return false
 }
 
-// checkSpare (4) plays the same sittings in a circle without the spare. They must begin with the same files.
+// checkSpare (4) plays the same sittings in a circle without the spare. None may begin with a file more, unless that
+// has only just fitted: each parcel has a few bytes for the spare. Once they differ, so does what their users do.
 func (r *rota) checkSpare() {
-	if !checks(4) || !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(2) {
+	if !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(2) {
 		return
 	}
+	without := r.playWithoutSpare(0)
+	for i := range without {
+		r.counts["check without the spare"]++
+		if slices.Equal(without[i], r.had[i]) {
+			continue
+		}
+		lacked, tighter := besides(without[i], r.had[i]), r.playWithoutSpare(content.MaxChunk)
+		if i < len(tighter) && len(besides(lacked, tighter[i])) < len(lacked) {
+			r.fail(Same, "4: because of the spare, sitting %d begins without %v", i, lacked)
+		}
+		r.counts["file that only just fitted"] += len(lacked)
+		return
+	}
+}
+
+// playWithoutSpare has a quota that is so much smaller. It returns what each sitting began with, or nothing if an own room was full.
+func (r *rota) playWithoutSpare(less int) [][]string {
 	h := r.household
 	h.spare = false
 	w := newWorld(r.Schedule, nil)
 	w.CrashAt = 0
 	w.setStage(h.scene(0))
 	w.climate = r.climate
-	without := h.begin(w)
-	without.work()
-	for _, d := range w.devices {
-		without.putToSleep(d)
-	}
-	if w.failure != nil {
+	other := h.begin(w)
+	w.limitDepots(int64(other.quota - less))
+	other.work()
+	other.rise()
+	if w.failure != nil && less == 0 {
 		r.fail(w.failure.Check, "without the spare, %s", w.failure.Detail)
-		return
 	}
-	for i := 0; i < len(r.had) && !without.crowded; i++ {
-		r.counts["check without the spare"]++
-		if fewer, more := besides(without.had[i], r.had[i]), besides(r.had[i], without.had[i]); len(fewer)+len(more) > 0 {
-			r.fail(Same, "4: because of the spare, sitting %d begins without %v and with %v", i, fewer, more)
-		}
+	if w.failure != nil || other.crowded {
+		return nil
 	}
+	return other.had
 }
 
 func besides(all, some []string) []string {
@@ -245,7 +255,7 @@ func (r *rota) level() {
 		round = []*device{round[0], round[1], round[0], round[2]}
 	}
 	most := 12 + 6*r.written/r.quota
-	if !checks(3) || r.rough { // A fault can take a file's only copy.
+	if r.rough { // A fault can take a file's only copy.
 		most = 3
 	}
 	var last *problem
@@ -267,14 +277,14 @@ func (r *rota) level() {
 			return
 		}
 	}
-	if last != nil && checks(3) && !r.rough {
+	if last != nil && !r.rough {
 		r.fail(last.check, "3: after %d rounds, %s", most, last.detail)
 	}
 }
 
 // checkQuiet (5) requires that nothing but notes is deposited, two months after the last save.
 func (r *rota) checkQuiet() {
-	for month := 0; checks(5) && !r.rough && month < 4 && r.failure == nil; month++ {
+	for month := 0; !r.rough && month < 4 && r.failure == nil; month++ {
 		loads := r.depots.loads
 		r.rise()
 		r.skip(25 * day)
