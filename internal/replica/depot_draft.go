@@ -149,9 +149,9 @@ func (r *Replica) slow() causal.Set {
 	return d.burden.Slow(d.memory.Room, r.inParts())
 }
 
-// isHeavy reports whether a version is a save by this device that is too large for its own room.
+// isHeavy reports whether a version is a save by this device of which an import would need the shared room.
 func (r *Replica) isHeavy(v *folder.Version) bool {
-	return v.Author == r.self && v.Role == folder.Edit && v.Content.Size > min(parcelTarget, max(r.depot.memory.Quota/64, 4<<10))
+	return v.Author == r.self && v.Role == folder.Edit && v.Content.Size > min(maxResent, max(r.depot.memory.Quota/64, 4<<10))
 }
 
 // onlyRenames reports whether a version has the bytes of one that it replaces, and those are elsewhere.

@@ -4,7 +4,9 @@ import (
 	"errors"
 
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/progress"
 )
 
@@ -42,7 +44,9 @@ func (r *Replica) fetching(incoming causal.Set) progress.Reading {
 	moving := incoming.Union(lacking.Intersect(r.depot.offered().Union(r.depot.partsComing())))
 	s, all := r.depot.open(), moving
 	if s != nil && !r.peers.anyFlow() {
-		all = moving.Union(lacking)
+		unheld, _ := r.book.Count(lacking)
+		awaited := folder.WrittenBy(r.archive.tree, unheld.Minus(r.archive.firm.Waived()), func(id circle.DeviceID) bool { return id != r.self && r.log.Live(id) })
+		all = moving.Union(lacking.Minus(unheld)).Union(awaited)
 	}
 	tally := r.headways.coming.Look(r.archive.tree, all)
 	look := progress.Look{Now: r.cfg.Now(), Bytes: tally.Bytes, Done: tally.Done}

@@ -29,3 +29,18 @@ func TestBothEndsCountTheSittingsThatALargeFileStillTakes(t *testing.T) {
 	}
 	desktop.wantFile("film", film)
 }
+
+func TestAFileThatOnlyARemovedDeviceHadIsNotOnItsWay(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop", "home")
+	laptop, desktop := n[0], n[1]
+	w.depot.SetQuota(4 << 20)
+	w.visit(desktop)
+	w.visit(laptop, func() { laptop.put("film", random(10<<20)) })
+	w.visit(desktop)
+	w.remove(desktop, laptop)
+	w.visit(desktop, func() {
+		if p := desktop.Status().Headway.Fetching; p.Bytes > 0 {
+			t.Errorf("it is fetching %+v", p)
+		}
+	})
+}

@@ -17,6 +17,8 @@ type hoard struct {
 	parcels []*parcel.Sealed
 	chunks  map[content.ChunkID][]byte
 	notes   map[parcel.ID]report
+	// copied has the parcels that a member says it has stored, other than their depositor.
+	copied map[parcel.ID]bool
 }
 
 // A report is the author of a note, and the ledger's clock when the visit that brought it began.
@@ -26,7 +28,7 @@ type report struct {
 }
 
 func newHoard() hoard {
-	return hoard{chunks: map[content.ChunkID][]byte{}, notes: map[parcel.ID]report{}}
+	return hoard{chunks: map[content.ChunkID][]byte{}, notes: map[parcel.ID]report{}, copied: map[parcel.ID]bool{}}
 }
 
 func (h *hoard) find(id parcel.ID) int {
@@ -89,6 +91,10 @@ func (v *visit) overhear(f parcel.Frame) {
 	case *parcel.Deposit:
 		if h.parcels = append(h.parcels, (*parcel.Sealed)(f)); isNote((*parcel.Sealed)(f)) {
 			h.notes[f.ID] = report{v.device, v.began}
+		}
+	case *parcel.Release:
+		if i := h.find(f.ID); i >= 0 && f.Receipt.Verdict == parcel.Stored && must.Get(parcel.Parse(h.parcels[i].Data)).Depositor != v.id() {
+			h.copied[f.ID] = true
 		}
 	case *parcel.Chunk:
 		h.chunks[f.ID] = f.Data

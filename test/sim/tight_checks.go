@@ -144,7 +144,7 @@ func (r *rota) checkTaken() {
 		switch marks := r.depots.hoard.marksOf(s); {
 		case marks.Own && must.Get(parcel.Parse(s.Data)).Depositor == r.on.id():
 			own += r.sizeOf(s)
-		case !marks.Own && !marks.Yields && r.alone(s):
+		case !marks.Own && !marks.Yields && len(marks.Has) == 0 && !r.depots.hoard.copied[s.ID]:
 			shared += r.sizeOf(s)
 		}
 	}
