@@ -29,7 +29,7 @@ func TestStartOnAFullDiskRefusesWhatTheDepotHasChanged(t *testing.T) {
 	})
 	full := b.fillable()
 	*full = true
-	w.dial(b)
+	l := w.dial(b)
 	w.run(20 * time.Second)
 
 	impatient, cancel := context.WithCancel(t.Context())
@@ -52,6 +52,12 @@ func TestStartOnAFullDiskRefusesWhatTheDepotHasChanged(t *testing.T) {
 		t.Errorf("a sync ends with %v", err)
 	}
 
+	l.hangUp()
+	if w.run(time.Second); b.readyFor("in/edited") {
+		t.Error("it forgets the change between two sessions")
+	}
+	w.dial(b)
+	w.run(time.Second)
 	*full = false
 	w.stepUntil(func() bool { return b.readyFor("in/edited") })
 	b.wantFile("in/edited", []byte("again"))

@@ -46,7 +46,7 @@ func (c *catchUp) outdatedAt(at lookup.Place) (waits bool, err error) {
 	r := c.r
 	if !c.starved.Load() || len(at.Path) > folder.MaxPath {
 		return false, nil
-	} else if r.depot.outdates(at) {
+	} else if c.depotOutdates(at) {
 		return false, ErrStarved
 	}
 	ours, e := lookup.Describe(r.archive.tree, at)
