@@ -55,33 +55,34 @@ func (s *DepotSession) receiveChunks(l lane.Lane, frames [][]byte) error {
 	}
 	s.heard = r.cfg.Now()
 	defer r.clock.Signal(Progress)
+	if l == lane.Urgent && s.gifts > 0 && s.listed {
+		rest, err := s.takeGifts(answers)
+		if err != nil || len(rest) == 0 {
+			return err
+		}
+		answers = rest
+	}
 	return s.takeChunks(l, answers)
 }
 
 // takeChunks takes the depot's answers to requests for chunks, which are empty where it has none. It lets go of the lock meanwhile.
-func (s *DepotSession) takeChunks(l lane.Lane, answers [][]byte) (err error) {
+func (s *DepotSession) takeChunks(l lane.Lane, answers [][]byte) error {
 	r, w := s.r, &s.lanes[l]
 	s.fetching[l] -= len(answers)
 	if s.fetching[l] < 0 {
 		return errUnasked
 	}
 	w.served += len(answers)
-	sealed := slices.DeleteFunc(answers, func(data []byte) bool { return len(data) == 0 })
-	for _, data := range sealed {
+	for _, data := range answers {
 		w.servedBytes += len(data)
 	}
-	refused := l == lane.Bulk && !r.wants.fetcher.Accepts()
-	if len(sealed) > 0 && !refused {
-		err = lock.Without(&r.mu, func() error { _, err := r.stock.Take(l, sealed); return err })
-		r.collector.NoteArrival(r.cfg.Now())
-		r.moved.Add(uint64(len(sealed) * btoi(err == nil)))
-	}
-	if s.closed || err != nil && !store.IsFull(err) {
-		return errors.Join(ErrClosed, err)
+	refused, err := s.storeChunks(l, answers)
+	if err != nil {
+		return err
 	}
 	// The fetcher looks over all its fetches at each answer, so it is told of about a peer's frame at a time.
 	const gatherTime = 10 * time.Millisecond
-	refused, now := refused || err != nil, r.cfg.Now()
+	now := r.cfg.Now()
 	if l == lane.Bulk && !refused && w.served < min(2*maxItems, s.fetching[l]) && w.servedBytes < frameTarget && now.Sub(w.servedAt) < gatherTime {
 		return nil
 	}
@@ -89,4 +90,19 @@ func (s *DepotSession) takeChunks(l lane.Lane, answers [][]byte) (err error) {
 	w.served, w.servedBytes, w.servedAt = 0, 0, now
 	r.wants.sweepSoon()
 	return err
+}
+
+// storeChunks passes over the answers that are empty, and reports whether the disk has had no room. It lets go of the lock meanwhile.
+func (s *DepotSession) storeChunks(l lane.Lane, answers [][]byte) (refused bool, err error) {
+	r, sealed := s.r, slices.DeleteFunc(answers, func(data []byte) bool { return len(data) == 0 })
+	refused = l == lane.Bulk && !r.wants.fetcher.Accepts()
+	if len(sealed) > 0 && !refused {
+		err = lock.Without(&r.mu, func() error { _, err := r.stock.Take(l, sealed); return err })
+		r.collector.NoteArrival(r.cfg.Now())
+		r.moved.Add(uint64(len(sealed) * btoi(err == nil)))
+	}
+	if s.closed || err != nil && !store.IsFull(err) {
+		return false, errors.Join(ErrClosed, err)
+	}
+	return refused || err != nil, nil
 }

@@ -29,7 +29,7 @@ func TestALargeSavePassesAHugeOne(t *testing.T) {
 
 func TestAParcelAheadOfItsCommitIsNoCopy(t *testing.T) {
 	w, n := newTown(t, "a", "b", "drawer")
-	a, b, data := n[0], n[1], random(5000)
+	a, b, data := n[0], n[1], random(400<<10) // too much to come unasked
 	w.dial(a)
 	w.run(time.Second)
 	a.stalled = true

@@ -95,7 +95,7 @@ func TestASmallSavePassesALargeOneThatResumes(t *testing.T) {
 
 func TestNamesComeFirstAndAReadFetchesAtOnce(t *testing.T) {
 	w, n := newTown(t, "a", "b")
-	data := random(200 << 10)
+	data := random(400 << 10) // too much to come unasked
 	w.visit(n[0], func() { n[0].put("f", data) })
 	n[1].reboot()
 	n[1].HubAnswered(true)

@@ -115,6 +115,9 @@ func (w *town) dial(n *node) *line {
 	l := &line{conns: [lane.Count]*hub.Conn{w.depot.Connect(n.self), w.depot.Connect(n.self)}, oldHub: w.oldHub}
 	l.frozen[lane.Bulk] = n == w.hasty
 	l.session = n.ConnectDepot("hub", l)
+	if !w.oldHub {
+		l.session.BeEager()
+	}
 	w.others = append(w.others, l.step)
 	return l
 }

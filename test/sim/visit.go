@@ -59,6 +59,7 @@ func (p *process) dialDepot() bool {
 	}
 	p.visit = v
 	v.session = p.replica.ConnectDepot("hub", v)
+	v.session.BeEager()
 	return true
 }
 

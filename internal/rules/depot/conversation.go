@@ -45,13 +45,14 @@ type Conversation struct {
 	wanted   []want
 	owed     int
 
-	listed  bool   // a listing has been sent to its end
-	paging  bool   // and one is under way
-	seq     uint64 // that has been listed
-	resetAt uint64 // the book's seq at the last reset
-	quota   int64  // as last told
-	partial bool
-	short   bool
+	listed     bool   // a listing has been sent to its end
+	paging     bool   // and one is under way
+	seq        uint64 // that has been listed
+	listedFrom uint64 // where the first listing began
+	resetAt    uint64 // the book's seq at the last reset
+	quota      int64  // as last told
+	partial    bool
+	short      bool
 
 	mark      int64 // of the chunks that a keeper has been offered ahead
 	moreAhead bool
@@ -253,7 +254,12 @@ func (c *Conversation) Next(b *Book) []Output {
 	}
 	switch {
 	case c.owesListing(b):
-		return append(c.offerAhead(b), Output{Frame: c.list(b)})
+		first := !c.listed
+		out, page := c.offerAhead(b), c.list(b)
+		if first && c.listed && c.hello.Eager && !c.keeper && len(c.wanted) == 0 {
+			out = append(out, Output{Frame: c.foresee(b)})
+		}
+		return append(out, Output{Frame: page})
 	case len(c.replies) > 0:
 		f := c.replies[0]
 		c.replies[0], c.replies, c.owed = nil, c.replies[1:], c.owed-cost(f)
@@ -279,9 +285,10 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 	l := &parcel.Listing{Quota: b.quota, Used: b.used - b.loose, Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
 	if !c.listed && !c.paging {
 		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
+		c.listedFrom = c.seq
 	}
 	if l.Reset {
-		c.seq, c.resetAt = 0, b.seq
+		c.seq, c.resetAt, c.listedFrom = 0, b.seq, 0
 	}
 	b.changed.Ascend(c.seq+1, func(seq uint64, e *entry) bool {
 		if l.More = len(l.Entries) == pageEntries; l.More {

@@ -33,6 +33,7 @@ const (
 	kindDone
 	kindPoll
 	kindPolled
+	kindComing
 )
 
 // A Codec is one end of one conversation. It sends a capsule once and then
@@ -72,7 +73,7 @@ func (c *Codec) read(r *compact.Reader) Frame {
 	switch r.Byte() {
 	case kindHello:
 		f := &Hello{Epoch: readID[circle.Epoch](r), Cursor: readCursor(r)}
-		r.Flags(&f.Bulk)
+		r.Flags(&f.Bulk, &f.Eager)
 		return f
 	case kindListing:
 		f := &Listing{Cursor: readCursor(r), Quota: readSize(r), Used: readSize(r), Entries: readUpTo(r, MaxIDs, readEntry)}
@@ -109,6 +110,8 @@ func (c *Codec) read(r *compact.Reader) Frame {
 		return f
 	case kindDone:
 		return &Done{Code(r.Byte())}
+	case kindComing:
+		return &Coming{readIDs[ID](r, MaxIDs), r.UpTo(MaxIDs)}
 	case kindPoll:
 		return &Poll{r.Uvarint()}
 	case kindPolled:
@@ -120,7 +123,7 @@ func (c *Codec) read(r *compact.Reader) Frame {
 }
 
 func (f *Hello) append(b []byte, _ *capsules) []byte {
-	return compact.AppendFlags(appendCursor(appendID(append(b, kindHello), f.Epoch), f.Cursor), f.Bulk)
+	return compact.AppendFlags(appendCursor(appendID(append(b, kindHello), f.Epoch), f.Cursor), f.Bulk, f.Eager)
 }
 
 func (f *Listing) append(b []byte, _ *capsules) []byte {
@@ -179,6 +182,10 @@ func (f *Poll) append(b []byte, _ *capsules) []byte {
 
 func (f *Polled) append(b []byte, _ *capsules) []byte {
 	return compact.AppendFlags(binary.AppendUvarint(append(b, kindPolled), f.Number), f.Short)
+}
+
+func (f *Coming) append(b []byte, _ *capsules) []byte {
+	return binary.AppendUvarint(appendIDs(append(b, kindComing), f.Parcels), f.Chunks)
 }
 
 // capsules are those that have been sent in full, in one direction. It starts again when it is full.

@@ -21,6 +21,8 @@ type Hello struct {
 	Epoch circle.Epoch
 	// Bulk says that no Listing is wanted, and that others' work may go first.
 	Bulk bool
+	// Eager asks for a Coming.
+	Eager bool
 	// Cursor is from the last Listing of this depot that the member remembers, or zero.
 	Cursor Cursor
 }
@@ -119,6 +121,13 @@ type Delivery struct {
 type Release struct {
 	ID      ID
 	Receipt Receipt
+}
+
+// Coming goes just before the last page of the first Listing, if the Hello was eager. The depot then
+// sends those parcels, and among them so many chunks, as if they had been asked for.
+type Coming struct {
+	Parcels []ID
+	Chunks  uint64
 }
 
 // Poll asks the depot to collect from the circle's other keepers. Polled answers once it has listed all that

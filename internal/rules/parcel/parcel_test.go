@@ -127,6 +127,7 @@ func examples() []parcel.Frame {
 		&parcel.Delivery{ID: s.ID, Data: s.Data, Slip: s.Slips[0]}, &parcel.Delivery{ID: s.ID, Data: []byte{}}, release,
 		&parcel.Refusal{Code: parcel.Missing, ID: s.ID, Chunks: s.Chunks, Bases: ids},
 		&parcel.Visit{Circle: circle.ID{1}, Epoch: circle.Epoch{2}, Pull: true}, &parcel.Done{Code: parcel.Full},
+		&parcel.Hello{Eager: true}, &parcel.Coming{Parcels: []parcel.ID{{1}, {2}}, Chunks: 300},
 		&parcel.Poll{Number: 300}, &parcel.Polled{Number: 300, Short: true},
 	}
 }
