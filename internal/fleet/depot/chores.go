@@ -15,7 +15,7 @@ const (
 	choreEvery    = time.Minute
 	failurePause  = 5 * time.Second
 	uploadsAtOnce = 4
-	// storeTimeout bounds the upload of one pack, a listing, and a round of deletions.
+	// storeTimeout bounds a listing, and a round of deletions.
 	storeTimeout = 5 * time.Minute
 )
 
@@ -70,9 +70,7 @@ func (d *Depot) erase(context.Context) error {
 
 func (d *Depot) upload(ctx context.Context) error {
 	for {
-		ctx, cancel := context.WithTimeout(ctx, storeTimeout)
-		found, err := d.packs.Upload(ctx)
-		if cancel(); err != nil || !found {
+		if found, err := d.packs.Upload(ctx); err != nil || !found {
 			return err
 		}
 	}

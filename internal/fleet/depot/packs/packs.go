@@ -9,7 +9,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"path"
 	"strconv"
 	"sync"
@@ -45,6 +44,8 @@ type Packs struct {
 	closing sync.RWMutex
 	mu      sync.Mutex
 	all     map[uint64]*pack
+	// uploading counts the packs that are on their way to the store, and uploaded those that have arrived.
+	uploading, uploaded int
 }
 
 type pack struct {
@@ -151,40 +152,6 @@ func (p *Packs) Free(places ...depot.Place) {
 	for _, at := range places {
 		p.update(at.Pack, func(k *pack) { k.live -= int64(at.Size) })
 	}
-}
-
-// Upload moves one sealed pack to the store, and reports whether there was one.
-func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
-	for id := range p.pick(func(_ uint64, k *pack) bool {
-		if found || p.store == nil || !k.home || k.file != nil || k.moving || k.lost || k.live == 0 {
-			return false
-		}
-		k.moving, found = true, true
-		return true
-	}) {
-		if err = p.upload(ctx, id); err == nil {
-			err = disk.Discard(p.fsys, pathOf(id))
-		}
-		p.refused.Store(err != nil)
-		p.update(id, func(k *pack) { k.moving, k.home = false, err != nil })
-	}
-	return found, err
-}
-
-// Drains reports whether packs leave the home by themselves, for a store that takes them.
-func (p *Packs) Drains() bool { return p.store != nil && !p.refused.Load() }
-
-func (p *Packs) upload(ctx context.Context, id uint64) error {
-	f, err := p.fsys.Open(pathOf(id))
-	if err != nil {
-		return err
-	}
-	defer f.Close()
-	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	return p.store.Put(ctx, nameOf(id), io.NewSectionReader(f, 0, size))
 }
 
 // Audit lists the home and the store, and returns the packs that are in use and in neither.
