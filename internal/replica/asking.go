@@ -56,7 +56,12 @@ func (r *Replica) DialsSettled() {
 // TalkFor lets sessions carry file data for d, or with 0 for no longer. Leave
 // runs out by itself, so that a device which wakes sends nothing before its
 // shell has noticed. Until the first call there is no such limit.
-func (r *Replica) TalkFor(d time.Duration) {
+func (r *Replica) TalkFor(d time.Duration) { r.talk(d, 0) }
+
+// TalkOnlyToDepot is TalkFor(0) and TalkTo(AnyDepot, d) in one step, so that the depot's session outlives it.
+func (r *Replica) TalkOnlyToDepot(d time.Duration) { r.talk(0, d) }
+
+func (r *Replica) talk(d, toDepot time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.contact.TalkFor(d, r.cfg.Now())
@@ -65,7 +70,7 @@ func (r *Replica) TalkFor(d time.Duration) {
 	}
 	if d == 0 {
 		r.contact.Forget(len(r.peers.sessions))
-		r.contact.TalkTo(AnyDepot, 0, r.cfg.Now())
+		r.contact.TalkTo(AnyDepot, toDepot, r.cfg.Now())
 	}
 	r.depot.reviewLeave()
 	r.clearSessions()

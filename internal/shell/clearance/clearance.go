@@ -77,6 +77,8 @@ type Core interface {
 	TalkFor(time.Duration)
 	// TalkTo lets it pass for a time with one member, whatever TalkFor says.
 	TalkTo(circle.DeviceID, time.Duration)
+	// TalkOnlyToDepot is TalkFor(0) for all sessions but the depot's.
+	TalkOnlyToDepot(time.Duration)
 	// HubVouched says that the log has all that a hub has just vouched for.
 	HubVouched()
 }
@@ -91,6 +93,7 @@ type Watch struct {
 	tasks  sync.WaitGroup
 	pairs  pairs
 	pause  pause
+	depot  depotGate
 	// Hold, ReachedDepot, Prompt and Want set these.
 	lostAt, depotAt          atomic.Pointer[time.Time]
 	cutOff, prompted, wanted atomic.Bool
@@ -102,6 +105,7 @@ type Watch struct {
 	hadHub    bool      // at the last look
 	connected bool      // likewise, to any hub
 	probed    time.Time // since when it has waited for a sign of life, or zero
+	signs     uint64    // of the depot, when that wait began
 	askAt     time.Time // when it will ask for one, or zero once it has
 	wantedAt  time.Time
 	heldAt    time.Time
@@ -210,6 +214,7 @@ func (w *Watch) decide(ctx context.Context) (wait time.Duration) {
 	w.reviewPause(w.held())
 	if w.hadHub = !checked.IsZero(); !w.held() {
 		w.core.TalkFor(leave)
+		w.depot.open()
 		return wait
 	}
 	for _, next := range [...]time.Duration{w.query(time.Since(w.wantedAt) < wantTime), w.freeDepot()} {
@@ -238,15 +243,21 @@ func (w *Watch) held() bool { return w.queries != nil }
 
 // hold starts afresh, so no answer to an earlier question counts.
 func (w *Watch) hold(ctx context.Context) {
-	if w.free(); !w.heldAt.IsZero() {
+	if !w.heldAt.IsZero() {
 		w.depotAt.Store(nil) // Or the wait could run out in the gap.
 		pace.Poke(w.lapsed)
 	}
+	w.beginHold(ctx)
+	w.core.TalkFor(0)
+	w.depot.open() // What waited there has lost its connection.
+	w.reviewPause(true)
+}
+
+func (w *Watch) beginHold(ctx context.Context) {
+	w.free()
 	w.queries, w.probed, w.heldAt = &queries{}, time.Time{}, time.Now()
 	w.queries.ctx, w.queries.stop = context.WithCancel(ctx)
 	w.queries.prompt()
-	w.core.TalkFor(0)
-	w.reviewPause(true)
 }
 
 func (w *Watch) free() {
@@ -276,6 +287,7 @@ func (w *Watch) watch(ctx context.Context, hasHub bool) (wait time.Duration) {
 			return 0
 		}
 		w.probed, w.askAt = time.Now(), time.Now().Add(pace.Jitter(probeDelay))
+		w.signs = w.depot.signs()
 	} else if silence < time.Since(w.probed) {
 		w.probed = time.Time{}
 		return 0
@@ -291,7 +303,10 @@ func (w *Watch) watch(ctx context.Context, hasHub bool) (wait time.Duration) {
 		w.askAt = time.Time{}
 		return max(probeTime-time.Since(w.probed), probeTime/2)
 	}
-	if wait = probeTime - time.Since(w.probed); wait <= 0 {
+	wait = probeTime - time.Since(w.probed)
+	if wait <= 0 && w.depot.signs() > w.signs {
+		w.holdBesideDepot(ctx)
+	} else if wait <= 0 {
 		w.hold(ctx)
 	}
 	return wait

@@ -3,7 +3,9 @@ package clearance
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,6 +114,8 @@ func (s *scene) Log() *circle.Log                    { return s.device.Log() }
 func (*scene) Changed(replica.Topic) <-chan struct{} { return nil }
 func (*scene) HubVouched()                           {}
 func (*scene) Hurry()                                {}
+
+func (s *scene) TalkOnlyToDepot(time.Duration) { s.TalkFor(0) }
 
 func (s *scene) TalkFor(d time.Duration) {
 	s.mu.Lock()
@@ -363,6 +367,38 @@ func TestAShortPauseDelaysFileDataAndEndsNoSession(t *testing.T) {
 					}
 					tick.Stop()
 					s.want(true, "after the pause")
+				}
+			})
+		})
+	}
+}
+
+func TestADepotThatIsHeardKeepsItsSessionAndItsFramesWaitOutTheHold(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		t.Run(fmt.Sprint("heard=", heard), func(t *testing.T) {
+			play(t, func(s *scene) {
+				var packets atomic.Uint64
+				s.FollowDepot(packets.Load)
+				s.ReachedDepot(true)
+				s.attach()
+				s.set(func() { s.checked = time.Time{} })
+				if heard {
+					packets.Add(1)
+				}
+				s.pass(probeTime)
+				s.want(false, "with no hub and no member")
+				if lapsed := len(s.Lapsed()) > 0; lapsed == heard {
+					s.t.Fatalf("heard is %t, and so is that the depot's session ends", heard)
+				} else if lapsed {
+					return
+				}
+				var passed atomic.Bool
+				go func() { s.HeedDepot(s.t.Context()); passed.Store(true) }()
+				s.pass(Patience - time.Second)
+				early := passed.Load()
+				s.pass(time.Second)
+				if early || !passed.Load() {
+					s.t.Errorf("a frame passes before the patience ends: %t, and after: %t", early, passed.Load())
 				}
 			})
 		})

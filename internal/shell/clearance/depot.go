@@ -1,6 +1,8 @@
 package clearance
 
 import (
+	"context"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/replica"
@@ -28,5 +30,53 @@ func (w *Watch) freeDepot() (wait time.Duration) {
 		return wait
 	}
 	w.core.TalkTo(replica.AnyDepot, leave)
+	w.depot.open()
 	return 0
+}
+
+// A transfer can fill a slow line for so long that the hub's heartbeats come late. The device is then held
+// as if it were cut off. To reset the transfer would lose what is on its way, each time, so its frames only wait.
+
+// A depotGate is what the Watch shares with the goroutines that carry a depot's frames.
+type depotGate struct {
+	shut  atomic.Pointer[chan struct{}] // nil while frames may pass
+	count atomic.Pointer[func() uint64]
+}
+
+func (g *depotGate) open() {
+	if shut := g.shut.Swap(nil); shut != nil {
+		close(*shut)
+	}
+}
+
+func (g *depotGate) signs() uint64 {
+	if count := g.count.Load(); count != nil {
+		return (*count)()
+	}
+	return 0
+}
+
+// FollowDepot gives the Watch a count of the packets that have come on a depot's connection, until stop is called.
+func (w *Watch) FollowDepot(signs func() uint64) (stop func()) {
+	w.depot.count.Store(&signs)
+	return func() { w.depot.count.Store(nil) }
+}
+
+// HeedDepot is Heed for a depot's frame. It also returns when ctx ends, and the frame must then be dropped.
+func (w *Watch) HeedDepot(ctx context.Context) {
+	if shut := w.depot.shut.Load(); shut != nil {
+		select {
+		case <-*shut:
+		case <-ctx.Done():
+		}
+	}
+	w.Heed()
+}
+
+// holdBesideDepot is hold for a device that still hears its depot.
+func (w *Watch) holdBesideDepot(ctx context.Context) {
+	w.depot.shut.CompareAndSwap(nil, new(make(chan struct{})))
+	w.beginHold(ctx)
+	w.core.TalkOnlyToDepot(leave)
+	w.reviewPause(true)
 }

@@ -2,6 +2,8 @@ package device
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"fmt"
 	"net/netip"
 	"os"
@@ -11,7 +13,10 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
+	"lockbox/internal/shell/files"
+	"lockbox/test/wan"
 )
 
 // isOpenQUIC tells a packet of a QUIC connection that has shaken hands from all others.
@@ -159,5 +164,49 @@ func TestADeviceStartsAtTheSiteThatWasNearest(t *testing.T) {
 		}
 		a.down().check(os.WriteFile(filepath.Join(a.cfg.Home, sitesFile), bytes.Repeat([]byte{'['}, 100), 0o600))
 		c.deposit(a.up(), noteSize)
+	})
+}
+
+func TestATransferOutlivesTheHeartbeatsThatItHoldsUp(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b, data := c.nodes[0].down(), c.nodes[1].down(), make([]byte, 320_000)
+		_, _ = rand.Read(data)
+		throttled := func(n *node, transfer func(ctx context.Context) error) {
+			c.udp.Reshape(campusLink)
+			c.drop(nil)
+			n.up()
+			time.Sleep(campusLink.RTT * 3 / 2) // It has shaken hands, and no more.
+			c.udp.Reshape(wan.Shape{RTT: 100 * time.Millisecond, Mbit: 0.064, Buffer: 8 * time.Second})
+			// Here TCP has no part in the line, so what would wait behind the transfer is dropped.
+			c.drop(func(from, to netip.AddrPort, udp bool) bool { return !udp && c.isHub(from) != c.isHub(to) })
+			ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Minute)
+			defer cancel()
+			var dialledAgain atomic.Bool
+			began, keeper := time.Now(), c.keepers()[0].Addr
+			c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+				if isHandshake(packet) && to.String() == keeper && time.Since(began) > 5*time.Second {
+					dialledAgain.Store(true)
+				}
+				return true
+			}))
+			defer c.tap.Store(nil)
+			n.check(transfer(ctx))
+			if dialledAgain.Load() {
+				c.t.Errorf("%s gave up its connection in a transfer of %v", n.Name(), time.Since(began))
+			}
+		}
+		throttled(a, func(ctx context.Context) error {
+			_, err := a.Files().Wait(ctx, must.Get(a.Files().Put(ctx, "scan", bytes.NewReader(data), files.PutOptions{})), replica.Deposited, 0)
+			return err
+		})
+		a.down()
+		throttled(b, func(ctx context.Context) error {
+			for want := b.Status().Files + 1; ctx.Err() == nil && b.Status().Files-b.Status().Absent < want; {
+				time.Sleep(time.Second)
+			}
+			return ctx.Err()
+		})
+		c.cut(b)
+		b.reads("scan", string(data))
 	})
 }

@@ -76,12 +76,8 @@ func (e *Endpoint) Moved() {
 	e.paths.forget()
 }
 
-// Signs is a count that changes while data gets through on a TCP connection, in either direction. A few
-// heartbeats do not change it, since the kernel of a paused process takes those too. Only Linux tells.
-func Signs(c net.Conn) uint64 {
-	kernel := askKernel(c)
-	return kernel.acked/leastSegment + uint64(kernel.segments)
-}
+// Arrivals counts the packets that have come on a TCP connection. Only Linux tells.
+func Arrivals(c net.Conn) uint64 { return uint64(askKernel(c).packets) }
 
 // Unanswered is that of Lanes, for a TCP connection. Only Linux tells, and only once it has sent a packet again.
 func Unanswered(c net.Conn) (silence, rtt time.Duration) {
@@ -98,7 +94,7 @@ type tcpState struct {
 	rtt      time.Duration
 	rate     int
 	acked    uint64        // bytes, in all
-	segments uint32        // of data that have come, in any order
+	packets  uint32        // that have come
 	quiet    time.Duration // since any packet came
 	// headless says that some bytes have come, but not the first.
 	headless  bool

@@ -34,7 +34,7 @@ func askKernel(c net.Conn) (s tcpState) {
 		}
 		s.rtt, s.rate = time.Duration(info.Min_rtt)*time.Microsecond, int(info.Delivery_rate)
 		s.acked, s.quiet = info.Bytes_acked, time.Duration(info.Last_ack_recv)*time.Millisecond
-		s.segments, s.resending = info.Data_segs_in, info.Retransmits > 0
+		s.packets, s.resending = info.Segs_in, info.Retransmits > 0
 		s.over = info.State != unix.BPF_TCP_ESTABLISHED
 		s.headless = info.Rcv_ooopack > 0 && info.Bytes_received == 0
 		switch {

@@ -56,6 +56,8 @@ type Pipe struct {
 
 	used, heard, reading atomic.Bool
 	silent               *atomic.Bool // both lanes of one connection share it
+	reads                atomic.Uint64
+	beside               atomic.Pointer[Pipe]
 	sent                 atomic.Pointer[time.Time]
 }
 
@@ -179,6 +181,9 @@ func (p pipeEnd) Read(b []byte) (int, error) {
 		p.Arriving()
 	}
 	p.heard.Store(true)
+	if n > 0 {
+		p.reads.Add(1)
+	}
 	if _, tcp := p.duct.(tcpDuct); tcp && err == nil && !p.dialled && time.Since(*p.sent.Load()) > BeatEvery/2 {
 		p.Ping()
 	}
@@ -188,7 +193,7 @@ func (p pipeEnd) Read(b []byte) (int, error) {
 func (p *Pipe) beat() {
 	ticker := time.NewTicker(BeatEvery)
 	defer ticker.Stop()
-	for idle, missed, signs := 0, 0, p.duct.signs(); ; idle++ {
+	for idle, missed, signs := 0, 0, p.Signs(); ; idle++ {
 		select {
 		case <-ticker.C:
 		case <-p.closed:
@@ -197,11 +202,10 @@ func (p *Pipe) beat() {
 		if used := p.used.Swap(false); used || p.Bulk != nil && p.Bulk.used.Swap(false) {
 			idle = 0
 		}
-		before := signs
-		signs = p.duct.signs()
-		if p.heard.Swap(false) || !p.reading.Load() || signs != before {
+		if p.heard.Swap(false) || !p.reading.Load() || p.BusySince(signs) {
 			missed = 0
 		}
+		signs = p.Signs()
 		if missed == missedBeats {
 			p.silent.Store(true)
 			p.Reset()
@@ -210,6 +214,29 @@ func (p *Pipe) beat() {
 			p.Ping()
 		}
 	}
+}
+
+// ShareSigns has each of two connections to one hub count as alive while the other is. On a slow line, one's transfer holds up the other's heartbeats.
+func (p *Pipe) ShareSigns(other *Pipe) {
+	p.beside.Store(other)
+	other.beside.Store(p)
+}
+
+// Signs is a count that grows with each packet from the other end. Over TCP on other systems than Linux, it grows only with each read.
+func (p *Pipe) Signs() uint64 {
+	signs := p.duct.signs() + p.reads.Load()
+	if other := p.beside.Load(); other != nil {
+		signs += other.duct.signs() + other.reads.Load()
+	}
+	return signs
+}
+
+// BusySince reports whether the other end has shown that it is running since Signs returned a count.
+func (p *Pipe) BusySince(signs uint64) bool {
+	if _, tcp := p.duct.(tcpDuct); tcp {
+		signs += 2 // The kernel of a paused hub acknowledges a heartbeat on each connection.
+	}
+	return p.Signs() > signs
 }
 
 // Unanswered returns how long what has been sent has gone with none of it acknowledged, and the

@@ -17,7 +17,7 @@ import (
 // A duct is what a Pipe runs on: a TCP connection, or one lane of a QUIC one.
 type duct interface {
 	io.ReadWriter
-	// signs is a count that changes while the other end is getting data or sending it, though no read may show that yet.
+	// signs counts the packets that have come, though no read may show them yet. It is 0 if that is not known.
 	signs() uint64
 	// unanswered returns how long what has been sent has gone with none of it acknowledged, and the
 	// recent round trip. Each is 0 if it is not known.
@@ -50,7 +50,7 @@ func (d tcpDuct) Write(b []byte) (n int, err error) {
 
 func (d tcpDuct) unanswered() (silence, rtt time.Duration) { return link.Unanswered(d.stream) }
 
-func (d tcpDuct) signs() uint64 { return link.Signs(d.stream) }
+func (d tcpDuct) signs() uint64 { return link.Arrivals(d.stream) }
 func (d tcpDuct) close()        { _ = d.stream.Close() }
 func (d tcpDuct) reset()        { link.Reset(d.stream) }
 
