@@ -80,8 +80,8 @@ func (c *depotCaller) overtakeMute(ctx context.Context, l *depotLink, rivals []o
 // overtakeLate does so with one whose machine has stopped answering, or is cut off.
 func (c *depotCaller) overtakeLate(ctx context.Context, l *depotLink, keeper org.Hub) {
 	for c.awaitLate(ctx, l) {
-		since, rivals := time.Now(), slices.DeleteFunc(c.hub.Keepers(), keeper.Is)
-		c.challenge(ctx, l, rivals, errLate, func() bool { silence, _ := l.urgent.Unanswered(); return silence > time.Since(since) })
+		signs, rivals := l.urgent.Signs(), slices.DeleteFunc(c.hub.Keepers(), keeper.Is)
+		c.challenge(ctx, l, rivals, errLate, func() bool { return l.urgent.Signs() == signs })
 		pace.Sleep(ctx, pace.Jitter(firstWordWait))
 		pace.Poke(l.used) // It may be late still.
 	}
@@ -110,11 +110,12 @@ func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
 		}
 		// A device that is only receiving has nothing to be acknowledged, so each spell of use ends with a ping.
 		for pinged, silence := false, time.Duration(0); ; {
-			if !pace.Sleep(ctx, lateTrips*l.RoundTrip()+lateSlack-silence) {
+			patience, signs := lateTrips*l.RoundTrip()+lateSlack, l.urgent.Signs()
+			if !pace.Sleep(ctx, max(patience-silence, lateSlack/2)) {
 				return false
 			}
 			silence, _ = l.urgent.Unanswered()
-			if silence >= lateTrips*l.RoundTrip()+lateSlack {
+			if silence >= patience && l.urgent.Signs() == signs { // Its acknowledgements may only be waiting behind its data.
 				return true
 			} else if silence == 0 && pinged {
 				break
