@@ -257,7 +257,7 @@ func (c *Conversation) Next(b *Book) []Output {
 		first := !c.listed
 		out, page := c.offerAhead(b), c.list(b)
 		if first && c.listed && c.hello.Eager && !c.keeper && len(c.wanted) == 0 {
-			out = append(out, Output{Frame: c.foresee(b)})
+			out = append(out, c.foresee(b)...)
 		}
 		return append(out, Output{Frame: page})
 	case len(c.replies) > 0:

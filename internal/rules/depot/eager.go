@@ -14,8 +14,8 @@ const (
 )
 
 // foresee acts as if the caller had asked for the notes that have been listed to it, then for the chunks of the newest
-// small parcels that wait for it, and then for those parcels and the rest. It returns the frame that says so.
-func (c *Conversation) foresee(b *Book) *parcel.Coming {
+// small parcels that wait for it, and then for those parcels and the rest. It returns the frame that says so, if there are any.
+func (c *Conversation) foresee(b *Book) []Output {
 	var notes, news []*entry
 	room := int64(eagerParcelBytes)
 	b.changed.Ascend(c.listedFrom+1, func(_ uint64, e *entry) bool {
@@ -33,6 +33,9 @@ func (c *Conversation) foresee(b *Book) *parcel.Coming {
 		}
 		return room >= 0 && len(notes)+len(news) < eagerParcels
 	})
+	if len(notes)+len(news) == 0 {
+		return nil
+	}
 	chunks := newestChunks(news)
 	f := &parcel.Coming{Chunks: uint64(len(chunks))}
 	for _, e := range slices.Concat(notes, news) {
@@ -40,7 +43,7 @@ func (c *Conversation) foresee(b *Book) *parcel.Coming {
 	}
 	c.want(&parcel.Get{Parcels: f.Parcels})
 	c.wanted = slices.Insert(c.wanted, len(notes), chunks...)
-	return f
+	return []Output{{Frame: f}}
 }
 
 // newestChunks takes all of a parcel's chunks or none, since a part may be no whole file.

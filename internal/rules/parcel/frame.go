@@ -123,8 +123,8 @@ type Release struct {
 	Receipt Receipt
 }
 
-// Coming goes just before the last page of the first Listing, if the Hello was eager. The depot then
-// sends those parcels, and among them so many chunks, as if they had been asked for.
+// Coming goes just before the last page of the first Listing, if the Hello was eager and anything
+// waits. The depot then sends those parcels, and among them so many chunks, as if they had been asked for.
 type Coming struct {
 	Parcels []ID
 	Chunks  uint64
