@@ -10,3 +10,5 @@ import (
 func limitSegments(syscall.RawConn, int) error { return nil }
 
 func askKernel(net.Conn) tcpState { return tcpState{} }
+
+func preferBBR(net.Conn) {}
