@@ -17,16 +17,6 @@ func limitSegments(socket syscall.RawConn, size int) error {
 	})
 }
 
-// preferBBR asks for BBR, which the kernel gives only to root, or where an admin has allowed it.
-// It follows the connection, since a route's own choice replaces an earlier one.
-func preferBBR(c net.Conn) {
-	if tcp, ok := Bare(c).(syscall.Conn); ok {
-		if socket, err := tcp.SyscallConn(); err == nil {
-			_ = socket.Control(func(fd uintptr) { _ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr") })
-		}
-	}
-}
-
 // askKernel looks at the socket under c.
 func askKernel(c net.Conn) (s tcpState) {
 	tcp, ok := Bare(c).(syscall.Conn)

@@ -10,5 +10,3 @@ import (
 func limitSegments(syscall.RawConn, int) error { return nil }
 
 func askKernel(net.Conn) tcpState { return tcpState{} }
-
-func preferBBR(net.Conn) {}

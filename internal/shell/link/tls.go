@@ -94,7 +94,6 @@ func Server(ctx context.Context, raw net.Conn, key ed25519.PrivateKey, protos ..
 }
 
 func handshake(ctx context.Context, c *tls.Conn) (*tls.Conn, [32]byte, error) {
-	preferBBR(c)
 	if err := c.HandshakeContext(ctx); err != nil {
 		if _ = c.NetConn().Close(); errors.Is(err, context.Canceled) {
 			err = cmp.Or(context.Cause(ctx), err)
