@@ -57,3 +57,29 @@ func TestUndoListsNoRemovalOfANameThatAnotherDevicesMoveKeeps(t *testing.T) {
 	}
 	a.want("g=new", "other=old")
 }
+
+// A save gives a conflict copy its name, as a rename would. Of that and a rename made apart, the later stands.
+func TestUndoListsAFileByTheLaterOfTwoRenames(t *testing.T) {
+	for _, moveIsLater := range []bool{false, true} {
+		a, thief := pair(t)
+		b := newDevice(t, "C")
+		a.put("f", "first")
+		b.put("f", "second")
+		meet(a, b, thief)
+		side := a.At(DirID{}).CopiesOf("f")[0].Path
+		want, later := side, a
+		if moveIsLater {
+			want, later = "moved", b
+		}
+		later.wait(time.Minute)
+		a.put(side, "kept")
+		b.move(side, "moved")
+		since := stolen(a, thief)
+		thief.put(side, "junk")
+		meet(a, b, thief)
+		if report := a.undo(thief, since); len(report) != 1 || report[0].Path != want {
+			t.Errorf("it lists %v, and not %s", report, want)
+		}
+		a.wantText(want, "kept")
+	}
+}
