@@ -9,7 +9,7 @@ and a release would have to find the copies. With three copies a device needs on
 It costs half as much storage again, and twice the traffic between sites. Only this design was built.
 
 A keeper collects as a member does, with the same listing and cursor, so there is no second protocol. A visit has a pooled connection to itself,
-which needs no multiplexer and leaves fairness to TCP. An urgent one takes three round trips.
+which needs no multiplexer and leaves fairness to TCP. An urgent one takes three round trips. [Trunks and offers](what-a-hub-costs.md#trunks-and-offers) have since replaced both.
 
 ## A keeper believes only signatures
 
