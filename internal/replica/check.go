@@ -51,8 +51,9 @@ func (c *Checker) Check(r *Replica) error {
 	queued := w.Current.Union(w.Large).Union(w.History).Union(w.Unfit).Union(w.fetcher.Dots()).Union(r.cache.parked).Union(r.fence.Leaving())
 	var due deposit.Goods
 	var stock deposit.Stock
+	var bases causal.Set
 	if s := r.depot.session; s != nil && !s.stirred && !s.due.Empty() {
-		due, stock = s.due, r.depotStock()
+		due, stock, bases = s.due, r.depotStock(), s.bases()
 	}
 	for _, rule := range []struct {
 		broken string
@@ -68,7 +69,7 @@ func (c *Checker) Check(r *Replica) error {
 		{"held, and yet parked or leaving", held.Intersect(r.cache.parked.Union(r.fence.Leaving()))},
 		{"waiting, though it has taken effect", tree.Waiting.Minus(a.firm.Waiting()).Minus(a.missing).Minus(a.log.Dead()).Minus(a.stranded)},
 		{"kept as the last whole version, and not past", r.earlier.Dots().Minus(tree.Past)},
-		{"content due at the depot, and not in stock", due.Content.Minus(stock.Content).Minus(stock.Held.Minus(stock.Scarce))},
+		{"content due at the depot, and not in stock", due.Content.Minus(stock.Content).Minus(stock.Held.Intersect(bases))},
 		{"header due at the depot, and not in stock", due.Headers.Minus(stock.Headers)},
 		{"marked firm, and yet pending", r.book.Firm.Intersect(a.firm.Pending())},
 		{"reported as held, and yet damaged", r.book.Content.Intersect(w.damaged)},

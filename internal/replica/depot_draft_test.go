@@ -62,6 +62,9 @@ func TestAFileThatIsSavedOftenDoesNotFillTheDepot(t *testing.T) {
 			if held := d.depot.Summary().Bytes; held > 3*deckSize*11/10 || d.line.up > 15*deckSize*11/10 {
 				t.Fatalf("the depot holds %d bytes, after %d were sent", held, d.line.up)
 			}
+			if b := d.laptop.Status().Depot.Waiting; b.Bytes != 0 {
+				t.Errorf("%+v seems stuck", b)
+			}
 			d.line.hangUp() // The lid is shut with no warning.
 			d.visit(d.desktop)
 			d.desktop.wantFile("deck", d.data)

@@ -165,6 +165,7 @@ func (f *flow) takeNews(n *protocol.News) error {
 		return errors.New("the peer claims to hold too much")
 	} else if gone := held.Minus(f.report.Content).Union(n.Lost); len(gone) > 0 {
 		r.catchUp.do(r.catchUp.CopiesGone(r.holdings(), gone))
+		r.depot.reconsider() // What was deposited as a copy may have no other now.
 	}
 	r.letOut(f.report.Headers) // A home that is put back from a backup does not know what has left since.
 	a.distrust(f.report, n.Gained.Union(n.Firm))

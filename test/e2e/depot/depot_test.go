@@ -173,10 +173,13 @@ func TestAFullDepotRefusesAndEmpties(t *testing.T) {
 	reads(t, desktop, "first", first)
 	desktop.Sleep()
 	desktop.Stop()
-	arrive(laptop)
-	laptop.Kill()
+	sit(laptop) // The second file has begun in parts, and so is not called deposited.
 	arrive(desktop)
 	reads(t, desktop, "second", second)
+	desktop.Sleep()
+	desktop.Stop()
+	arrive(laptop)
+	laptop.Deposit("third", proctest.Random(2<<20))
 }
 
 func TestADepositIsNotSafeWhileItsDepotIsTurnedOff(t *testing.T) {
