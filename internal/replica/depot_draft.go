@@ -58,10 +58,18 @@ func (r *Replica) draftUntil(v *folder.Version) time.Time {
 	return time.Time{}
 }
 
+// draftUntil is the replica's, for a version that a load is to bring. One that has been sealed goes to a newcomer sealed too.
+func (s *DepotSession) draftUntil(x *load, v *folder.Version) time.Time {
+	if len(x.marks.Has) > 0 || !s.stock.OnlyHere.Content.Has(v.Dot) {
+		return time.Time{}
+	}
+	return s.r.draftUntil(v)
+}
+
 // rests reports whether a version's draft is in the depot, and is enough for now. Otherwise it marks the load that is to bring it.
 func (s *DepotSession) rests(x *load, v *folder.Version) bool {
-	until := s.r.draftUntil(v)
-	x.marks.Yields = len(x.marks.Has) == 0 && !until.IsZero()
+	until := s.draftUntil(x, v)
+	x.marks.Yields = !until.IsZero()
 	if !x.marks.Yields || !s.drafted.Has(v.Dot) {
 		return false
 	}
@@ -73,10 +81,10 @@ func (s *DepotSession) rests(x *load, v *folder.Version) bool {
 
 // turnsToDraft is called just before a large load is sealed. Only by now may a file that is saved by renaming have its name.
 func (s *DepotSession) turnsToDraft(x *load) {
-	if len(x.Whole) == 0 || len(x.marks.Has) > 0 || x.marks.Yields || s.drafted.Includes(x.Whole) {
+	if len(x.Whole) == 0 || x.replaces != nil || x.marks.Yields || s.drafted.Includes(x.Whole) {
 		return
 	} else if v := s.r.archive.tree.Get(x.Whole.First()); v != nil {
-		x.marks.Yields = !s.r.draftUntil(v).IsZero()
+		x.marks.Yields = !s.draftUntil(x, v).IsZero()
 	}
 }
 

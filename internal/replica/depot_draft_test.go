@@ -138,3 +138,18 @@ func TestWhichSavesAreSlow(t *testing.T) {
 	want(first, true)
 	want(photo, false)
 }
+
+func TestASealedSaveIsNoDraftForANewcomer(t *testing.T) {
+	d := newDeck(t, false)
+	must.Get(0, d.laptop.during(d.laptop.DepositAll))
+	d.line.hangUp()
+	newcomer := d.newcomer(d.laptop, 0)
+	l := d.dial(d.laptop)
+	d.run(3 * time.Second)
+	if l.up > 100<<10 {
+		t.Fatalf("%d bytes were sent, though the depot had every chunk", l.up)
+	}
+	l.hangUp()
+	d.sit(newcomer, d.laptop, newcomer)
+	newcomer.wantFile("deck", d.data)
+}

@@ -212,3 +212,27 @@ func TestASaveIsDepositedBeforeTheOldLabelsAreRead(t *testing.T) {
 		t.Errorf("%d bytes were sent, though the depot had the rest", l.up)
 	}
 }
+
+func TestASmallSaveByRenamingIsSentOnce(t *testing.T) {
+	for _, size := range []int{100_000, 400_000} {
+		for _, pause := range []time.Duration{0, time.Second} {
+			t.Run(fmt.Sprint(size, " bytes, renamed after ", pause), func(t *testing.T) {
+				w, n := newTown(t, "laptop", "desktop")
+				laptop, data := n[0], random(size)
+				laptop.put("f", random(100))
+				l := w.visit(laptop, func() {
+					laptop.put("f.tmp", data)
+					if pause > 0 {
+						w.run(pause)
+					}
+					laptop.move("f.tmp", "f")
+				})
+				if l.up > size*12/10 {
+					t.Errorf("%d bytes were sent", l.up)
+				}
+				w.visit(n[1])
+				n[1].wantFile("f", data)
+			})
+		}
+	}
+}
