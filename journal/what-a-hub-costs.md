@@ -3,20 +3,20 @@
 At a tenth of the fleet, [hubs filled first](where-the-time-goes.md), and devices that were short of CPU never recovered. This page has each goal that was set for that, what was built, and how far it is from its limit.
 
 Every machine here is a virtual AMD EPYC whose cores were shared. A signature's check took 80 µs and AES-GCM ran at 3 GB/s, so an idle server may need half of each CPU figure.
-A range is of three runs, taken in turn with the old build's. The rest are single runs.
+A range is of three runs, which for a deposit and for bulk were taken in turn with the old build's. The rest are single runs, and the limits are estimates.
 
 | | 0.3.1 | Now | Goal | Limit | Shown by |
 |---|---|---|---|---|---|
 | Depot connections between two keepers | Up to 256 a route | 4 | 4 | | `TestTwoKeepersNeedFourConnections` |
-| Until a second site has a small save | 3.5 round trips and two syncs | Half a round trip and a sync | The same | The same | `TestASmallSaveIsAtTheOtherKeepersInHalfARoundTrip` |
+| Until a second site has a small save | 0.3 to 0.5 s, at 90 to 150 ms | Half a round trip and a sync | The same | The same | `TestASmallSaveIsAtTheOtherKeepersInHalfARoundTrip` |
 | CPU for a small deposit over all keepers, at 800 a second | 5.2 to 5.5 ms | 3.7 to 3.9 | 1 | 0.5 for six signatures, and 0.2 for each sync that is not shared | `BenchmarkKeepers/small` |
 | The same in bursts of up to 4,000 a second | Not run | 1.6 | 1 | | The same, with `-keepers.rate 4000` |
-| What loading a book adds, with 256 parcels; with 4,300 | 2.4 ms; 101 | 2.7 to 4.1; 55 to 67 | 3 in all | 0.1; 2, to read its file | `BenchmarkColdBook` |
+| What loading a book adds, with 256 parcels; with 4,300 | 2.4 ms; 101 | 2.7; 55, and once 4.1; 67 | 3 in all | 0.1; 2, to read its file | `BenchmarkColdBook` |
 | 1,400 devices on a core, stopped for 13 s: until saves are quick | Never | 33 to 40 s | 30 | About 29 | `BenchmarkStall` |
-| An eviction at a hub whose one core is overloaded, median | 518 ms | 42 to 61 | | A few round trips on loopback | `BenchmarkOverload` |
+| An eviction at a hub whose one core is overloaded, median | 518 ms | 61 | | A few round trips on loopback | `BenchmarkOverload` |
 | Bulk for each core, at a keeper that only receives | 0.18 to 0.35 GB/s | 0.36 to 0.41 | 0.6 | About 0.9 | `BenchmarkKeepers/bulk` |
 | The same at the keeper that also passes it to two | 0.10 to 0.14 | 0.11 to 0.13 | 0.6 | About 0.25 | The same |
-| Requests to a bucket for a large file | 11 to 17 for each MB | 1 for each 4 MB, and 1 for the parcel | 1 for each 4 MB | | `TestALargeFileIsReadFromTheStoreInRuns` |
+| Requests to a bucket for a large file | 11 for each MB | 1 for each 4 MB, and 1 for the parcel | 1 for each 4 MB | | `TestALargeFileIsReadFromTheStoreInRuns` |
 | A scrub of the bucket | At each start, and up to daily | Weekly | Weekly | | `TestTheStoreIsScrubbedOnceAWeekHoweverOftenTheHubStarts` |
 | An awake device in the lab, with 7 saves a second among 1,400 | 0.36 ms a second | 0.30, and 0.23 to 0.26 on another machine | 0.15 | Not worked out | `BenchmarkStall` |
 
@@ -93,7 +93,7 @@ The gate sees the queue of its own process. It does nothing for many processes t
 ## Bulk and the bucket
 
 Uploads were interleaved in a pack by the chunk, and keepers passed chunks on in the order of their hashes. Now a connection gathers 4 MiB before it writes, keepers list chunks as they lie, and a reader that wants
-more than two chunks together is given the whole run (6346a3c6). A real device that read a film of 31 MB from a mock bucket, with one bad reply, cost 18 requests in all, against over 500.
+more than two chunks together is given the whole run (6346a3c6). A real device that read a film of 31 MB from a mock bucket, with one bad reply, cost 18 requests in all, where each chunk used to cost one.
 
 | Option | Why not |
 |---|---|

@@ -139,6 +139,9 @@ func (t *Trunk) write() {
 		if t.pipe.SendBatch(&batch) != nil {
 			t.pipe.Close()
 		}
+		if cap(batch.data) > 8*segmentSize { // Notices have piled up, which is rare.
+			batch = Batch{}
+		}
 	}
 }
 
