@@ -22,7 +22,9 @@ func (r *room) sum(counts func(standing) bool) (sum int64) {
 	return sum
 }
 
-func (r *room) used() int64 { return r.sum(func(standing) bool { return true }) }
+func (r *room) used() int64 { return r.sum(anyStanding) }
+
+func anyStanding(standing) bool { return true }
 
 func (b *Book) roomOf(e *entry) *room {
 	if !e.marks.Own {

@@ -22,16 +22,18 @@ type request struct {
 
 // sizes returns that of the request's room under a quota, and how much of it may be worth as much or more.
 func (b *Book) sizes(r request, quota int64) (size, limit int64) {
-	size = quota - quota/16
+	if r.room != b.shared {
+		return b.ownSize(quota), b.ownSize(quota)
+	}
+	size = sharedSize(quota)
+	taken := b.lent(quota, func(s standing) bool { return s.sealed }) // A removal has left these with one copy.
 	switch {
-	case r.room != b.shared:
-		size = (quota + b.Headroom) / 32
 	case !r.marked && !r.bulk: // A device of 0.3.1 has no room of its own.
 		size = quota + b.Headroom
 	case r.marked && r.worth == sealed: // These may be edits that nobody can store until a part has brought their base.
-		return size, size - quota/16
+		taken += quota / 16
 	}
-	return size, size
+	return size, size - taken
 }
 
 // rooms returns what the depot would take from a member. Loose chunks are left out, since they are its own or will give way.
@@ -76,7 +78,14 @@ func (b *Book) roomWithin(quota int64, r request) parcel.Code {
 	if r.room.sum(stays)+r.bytes > limit || !b.lighten(weightFor(quota), r) {
 		return parcel.Full
 	}
-	if excess := func() int64 { return r.room.used() + r.bytes - size }; excess() > 0 {
+	excess := func() int64 { return r.room.used() + r.bytes - size - b.loanFor(r.room, quota) }
+	if r.room == b.shared {
+		excess = func() int64 { return r.room.used() + r.bytes - size + b.lent(quota, anyStanding) }
+		if excess() > 0 {
+			b.recall(quota, sealed, excess)
+		}
+	}
+	if excess() > 0 {
 		b.displace(r, excess, size/64)
 	}
 	return 0

@@ -189,6 +189,51 @@ func TestOnlyCopiesInTheSharedRoomExpire(t *testing.T) {
 	w.holds(m, part)
 }
 
+// borrow has a member deposit small saves of four times its room, which a second collects and a third does not.
+func borrow(w *world, m *Memory) (saves []parcel.ID) {
+	w.ring(m, w.c)
+	for range 8 {
+		saves = append(saves, w.call(m, w.a).leave(parcel.Marks{Own: true}, unit/2))
+		w.call(m, w.b).release(saves[len(saves)-1], parcel.Stored)
+	}
+	return saves
+}
+
+func TestSmallCopiesStayWhileTheSharedRoomCanSpareTheirBytes(t *testing.T) {
+	w, m := newTightWorld(t)
+	saves := borrow(w, m)
+	m.Tend()
+	m = w.restart(m)
+	w.holds(m, saves...)
+
+	a := w.call(m, w.a)
+	if a.last.Rooms.Own != unit || a.last.Rooms.Sealed != 28*unit {
+		t.Fatalf("the loan takes from what is offered: %+v", a.last.Rooms)
+	}
+	file := a.leave(parcel.Marks{}, 20*unit)
+	w.holds(m, append(saves, file)...)
+	part := a.leave(parcel.Marks{Yields: true}, 10*unit)
+	w.holds(m, saves[0], saves[1], file, part)
+	w.holds(m, saves[0], file, part, a.leave(parcel.Marks{Own: true}, unit/2))
+}
+
+func TestALoanEndsForAMemberThatIsLongAway(t *testing.T) {
+	w, m := newTightWorld(t)
+	saves := borrow(w, m)
+	w.now = w.now.Add(Retention + time.Hour)
+	m.Tend()
+	w.holds(m, saves[:2]...)
+}
+
+func TestALoanThatARemovalSealsTakesFromTheSharedRoom(t *testing.T) {
+	w, m := newTightWorld(t)
+	saves := borrow(w, m)
+	w.evict(w.b, m)
+	a := w.call(m, w.a)
+	a.isRefused(parcel.Marks{}, 27*unit)
+	w.holds(m, append(saves, a.leave(parcel.Marks{}, 25*unit))...)
+}
+
 func TestABaseIsWorthWhatBuildsOnIt(t *testing.T) {
 	w, m := newTightWorld(t)
 	a := w.call(m, w.a)
@@ -390,7 +435,7 @@ func TestTheRoomThatIsOfferedIsGiven(t *testing.T) {
 					t.Fatalf("seed %d: a parcel with one copy has gone", seed)
 				}
 			}
-			if listed := m.book.shared.sum(func(s standing) bool { return !s.loose }); listed > 30*unit {
+			if listed := m.book.shared.sum(func(s standing) bool { return !s.loose }); listed+m.book.lent(testQuota, func(s standing) bool { return !s.loose }) > 30*unit {
 				t.Fatalf("seed %d: the shared room has %d bytes", seed, listed)
 			}
 		}
