@@ -28,8 +28,9 @@ func (r *Replica) sending(waiting deposit.Backlog) progress.Reading {
 		look.Traffic = r.sent.Load()
 	}
 	p, listing := r.headways.sending.Read(look), &r.depot.listing
+	tooLarge, _ := errors.AsType[*TooLarge](r.depot.refusal)
 	switch left := p.Bytes - p.Done; {
-	case r.peers.anyFlow() || p.Bytes == 0:
+	case r.peers.anyFlow() || p.Bytes == 0, tooLarge != nil && !tooLarge.InParts: // Turns do not help the last.
 	case left == 0 && len(listing.Parts()) > 0: // The last parts wait to be collected.
 		p.Sittings = 1
 	case left > listing.Quota || left > 0 && errors.Is(r.depot.refusal, ErrDepotFull):
@@ -48,6 +49,9 @@ func (r *Replica) fetching(incoming causal.Set) progress.Reading {
 		awaited := folder.WrittenBy(r.archive.tree, unheld.Minus(r.archive.firm.Waived()), func(id circle.DeviceID) bool { return id != r.self && r.log.Live(id) })
 		all = moving.Union(lacking.Minus(unheld)).Union(awaited)
 	}
+	if waiting := all.Intersect(r.archive.tree.Waiting); waiting.Len() <= step { // An edit shares most of its bytes with what it replaces.
+		all = all.Minus(r.archive.tree.Ancestors(waiting))
+	}
 	tally := r.headways.coming.Look(r.archive.tree, all)
 	look := progress.Look{Now: r.cfg.Now(), Bytes: tally.Bytes, Done: tally.Done}
 	if len(moving) > 0 {
@@ -61,8 +65,8 @@ func (r *Replica) fetching(incoming causal.Set) progress.Reading {
 		}
 	}
 	p := r.headways.fetching.Read(look)
-	if len(moving) == 0 {
-		p.Sittings = progress.Sittings(p.Bytes-p.Done, 0, r.depot.listing.Quota)
+	if left := p.Bytes - p.Done; len(moving) == 0 && (left <= r.depot.listing.Quota || r.depot.listing.Ranks() && r.takesParts()) {
+		p.Sittings = progress.Sittings(left, 0, r.depot.listing.Quota)
 	}
 	return p
 }

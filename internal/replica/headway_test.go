@@ -44,3 +44,19 @@ func TestAFileThatOnlyARemovedDeviceHadIsNotOnItsWay(t *testing.T) {
 		}
 	})
 }
+
+func TestAFileThatIsSavedAgainOnItsWayCountsOnce(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, film := n[0], n[1], random(10<<20)
+	w.depot.SetQuota(4 << 20)
+	w.together(laptop, desktop, func() { laptop.put("film", random(200<<10)) })
+	w.visit(desktop)
+	w.visit(laptop, func() { laptop.put("film", film) })
+	w.visit(desktop)
+	w.visit(laptop, func() { laptop.put("film", append(film, 1)) })
+	w.visit(desktop, func() {
+		if p := desktop.Status().Headway.Fetching; p.Bytes != int64(len(film)+1) {
+			t.Errorf("it is fetching %+v", p)
+		}
+	})
+}

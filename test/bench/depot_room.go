@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // This file has one row for each hard case of a depot's room.
@@ -127,8 +128,21 @@ func longAway(s *session) error {
 	}
 	s.record("a start's download", "kB", kilobytes(st.BytesReceived)).atMost(100)
 	h.hub.stop(syscall.SIGTERM)
-	book, err := sizeBelow(filepath.Join(h.hub.home, "depot", "books"))
+	books := filepath.Join(h.hub.home, "depot", "books")
+	untidy, err := sizeBelow(books)
+	if err != nil {
+		return err
+	}
+	// A hub tidies its books once an hour, and as it starts.
+	if h.hub.process, err = s.start(h.hub.command("hub", "--config", h.hub.home+".config")); err != nil {
+		return err
+	} else if err := s.pause(10 * time.Second); err != nil {
+		return err
+	}
+	h.hub.stop(syscall.SIGTERM)
+	book, err := sizeBelow(books)
 	s.record("the hub's book", "kB", kilobytes(book)).atMost(200)
+	s.record("the same, before the hub has tidied it", "kB", kilobytes(untidy))
 	return err
 }
 
