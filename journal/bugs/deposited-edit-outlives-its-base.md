@@ -12,11 +12,12 @@ Found by the simulator, in seed 8200001346.
 - It has over 128 KiB, a member has it, and an edit of it may be waiting unseen. That ends once the labels are read and the depot has what replaced it, or once that member has heard of that and has nothing new.
 
 A depositor builds on no version that has two successors, so an edit that comes after the deletion goes whole.
+At first it asked that only as it chose the base. A deletion that was deposited during the upload then freed the base, and the edit was called deposited and lost. It now asks again as it seals, and starts over without the base. The chunks that have left are not sent twice.
 
 **Not chosen.** Depositing every save with one copy whole needs no rule on the other side, but sends a gigabyte for each small edit of such a file. Keeping the base until the member itself has heard would leave a full disk full while a laptop is in a drawer.
 
 **Cost.** With neither the depot nor that member in reach, deleting a large shared file frees no room until `history --purge`. An edit in conflict is deposited whole.
 
-**Left.** A purge with the depot out of reach frees the base, as the user asks. A difference that is on its way as the deletion is deposited counts until the holder's next note. A unit's version is kept only once a label names it.
+**Left.** A purge with the depot out of reach frees the base, as the user asks. A difference that is sealed before its depositor has collected the deletion, and reaches the depot after the holder has left, counts until the holder's next note. A unit's version is kept only once a label names it.
 
-**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`.
+**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`.
