@@ -3,7 +3,7 @@
 At a tenth of the fleet, [hubs filled first](where-the-time-goes.md), and devices that were short of CPU never recovered. This page has each goal that was set for that, what was built, and how far it is from its limit.
 
 Every machine here is a virtual AMD EPYC whose cores were shared. A signature's check took 80 µs and AES-GCM ran at 3 GB/s, so an idle server may need half of each CPU figure.
-A range is of three runs, which for a deposit and for bulk were taken in turn with the old build's. The rest are single runs, and the limits are estimates.
+A range is of three runs, which for a deposit, an eviction and bulk were taken in turn with the old build's. The rest are single runs, and the limits are estimates.
 
 | | 0.3.1 | Now | Goal | Limit | Shown by |
 |---|---|---|---|---|---|
@@ -13,7 +13,7 @@ A range is of three runs, which for a deposit and for bulk were taken in turn wi
 | The same in bursts of up to 4,000 a second | Not run | 1.6 | 1 | | The same, with `-keepers.rate 4000` |
 | What loading a book adds, with 256 parcels; with 4,300 | 2.4 ms; 101 | 2.7; 55, and once 4.1; 67 | 3 in all | 0.1; 2, to read its file | `BenchmarkColdBook` |
 | 1,400 devices on a core, stopped for 13 s: until saves are quick | Never | 33 to 40 s | 30 | About 29 | `BenchmarkStall` |
-| An eviction at a hub whose one core is overloaded, median | 518 ms | 61 | | A few round trips on loopback | `BenchmarkOverload` |
+| An eviction at a hub whose one core is overloaded, median | 323 to 465 ms | 45 to 46 | | A few round trips on loopback | `BenchmarkOverload` |
 | Bulk for each core, at a keeper that only receives | 0.18 to 0.35 GB/s | 0.36 to 0.41 | 0.6 | About 0.9 | `BenchmarkKeepers/bulk` |
 | The same at the keeper that also passes it to two | 0.10 to 0.14 | 0.11 to 0.13 | 0.6 | About 0.25 | The same |
 | Requests to a bucket for a large file | 11 for each MB | 1 for each 4 MB, and 1 for the parcel | 1 for each 4 MB | | `TestALargeFileIsReadFromTheStoreInRuns` |
@@ -67,6 +67,9 @@ A semaphore of cores was not built. It would be held across disks and locks, and
 | No budget | 518 and 941 ms | 3,540 | 7 | 40 | 736 ms |
 | A turn for each frame | 42 and 86 | 976 | 31 | 4 | 380 |
 | **A turn of 0.5 ms or more** | 61 and 130 | 2,630 | 41 | 14 | 944 |
+
+Those are single runs. In three more of the first and the last, the p99 went from 632–949 ms to 81–97. The price is in the shares: deposits fell from 5,200–6,400 a second to 3,900 and relaying from 76 MB/s to 21,
+while bulk rose from 11 to 60. A save took 650–710 ms, against 410–490, and the core was 84% busy, against 97%.
 
 A turn for each frame interleaved every connection's frames, so that none shared a write or a sync. A small save still waits its turn among all the busy connections: one that has been quiet could go first.
 
