@@ -24,6 +24,13 @@ var depositDoctorings = []doctoring{
 		}
 		return holdsIf(note.restsOnASlowSave(r.saves, r.headers))
 	}},
+	{"holds", "no slow save has replaced the one that waits", func(r *record, explained bool) excuse {
+		r.put("report", r.report)
+		heir := r.saves[len(r.saves)-1]
+		other, _ := r.put("other")
+		heir.slow, other.slow = explained, true
+		return holdsIf(r.saved.waitsForASlowHeir(r.saves, r.saved.versions, r.headers))
+	}},
 	{"holds", "the device has had what was edited", func(r *record, explained bool) excuse {
 		edit, _ := r.put("report", r.report)
 		note, _ := r.put("note")
