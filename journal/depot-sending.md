@@ -48,7 +48,7 @@ It first asks which chunks the depot lacks, and leaves the batch alone if they a
 
 **A draft is known twice,** as its upload begins and as it ends. A file that is saved by renaming has no past until the rename, which comes while its chunks are on their way.
 
-**A hub of 0.3.1 is sent no marks.** It would not list them, so a device could not tell a draft from a deposit. Its room is worked out from its listing, with half for copies.
+**A hub of 0.3.1 is sent no marks.** It would heed none, and list none. Its room is worked out from its listing, with half for copies.
 
 ## Wrong guesses
 
@@ -58,6 +58,7 @@ It first asks which chunks the depot lacks, and leaves the batch alone if they a
 | A base that a member lacks is due. | After that member had lost its store, the base had one copy, and was sent beside the whole new version. Only a base that another member reports is due. |
 | After a restart, every unsynced large save still needs room. | Until the listing comes, the deposited ones counted too, so any new large save seemed not to fit. The device stores which had been placed, with the room last heard of. |
 | Whatever goes in a parcel of its own is large. | Under a quota of 3 kB, saves of 67 bytes were passed by later ones. |
+| The hub's listing is enough to tell a draft. | [Not at a keeper of 0.3.1](bugs/draft-passes-for-sealed-at-an-old-keeper.md). The label says so too. |
 | A draft is work that waits. | `status` showed "Sending 0%" for an hour, and the notice of work at risk would have come. |
 
 ## Left as it is

@@ -1,6 +1,7 @@
 package deposit
 
 import (
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/causal"
@@ -8,6 +9,20 @@ import (
 
 // DraftTime is how long after its last sealed version a file that is saved often goes as drafts.
 const DraftTime = time.Hour
+
+// draftGreeting is for no device, so a reader of 0.3.1 passes over it.
+func draftGreeting() (g Greeting) {
+	copy(g.To[:], "lockbox draft 1")
+	return g
+}
+
+// MarkDraft has a label say that its parcel yields. A keeper of 0.3.1 lists no marks, and yet heeds them once it is upgraded.
+func (l *Label) MarkDraft() { l.Greetings = append(slices.Clip(l.Greetings), draftGreeting()) }
+
+// heedDraft adds the mark that the depot may have left out. It lapses with the depositor's removal.
+func (it *Item) heedDraft() {
+	it.Marks.Yields = it.Marks.Yields || !it.Left && slices.Contains(it.Label.Greetings, draftGreeting())
+}
 
 // alone reports whether a parcel is this device's, in the shared room, and has one holder.
 func (l *Listing) alone(it *Item) bool {

@@ -201,6 +201,7 @@ func (l *Listing) put(e parcel.Entry) *Item {
 	it.Entry, it.unconfirmed, it.unlisted = e, false, false
 	if it.Label != nil {
 		it.Depositor, it.Note = was.Depositor, it.Label.Report != nil // Its signature has said so.
+		it.heedDraft()
 	}
 	if slices.ContainsFunc(was.Slips, func(id circle.DeviceID) bool { return was.waitsFor(id) && !it.waitsFor(id) }) || l.reliable(&was) && !l.reliable(it) {
 		l.covers = nil
@@ -217,6 +218,7 @@ func (l *Listing) Read(it *Item, label *Label) {
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
+	it.heedDraft()
 	if len(l.keys[it.ID]) > 0 && !slices.Contains(it.Slips, l.self) {
 		it.guest = l.self
 	}
