@@ -17,7 +17,8 @@ a file of three quotas takes four sittings of each device and under 1.1 times it
 | A disk that is too small | Take parts until it is full. | The rest of the file must fit. The note goes on naming the version, so that the next run finds that out before it says that it takes parts. |
 | A removed device's parts | Take them like a member's. | They are left work. `recover` offers the file as if it were whole, and the ordinary fetch either finds every chunk or names the file. `--discard` drops them. |
 
-A file that has begun in parts ends so only once some of it has crossed, and only if it is larger than a part. Until then a larger quota lets it be sealed whole, and called deposited.
+A file that has begun in parts ends so only once some of it has crossed, and only if it is larger than a part. It is also sealed whole after all, and called deposited, if the quota grows by half and it then fits.
+At first it was not, and a user who had been given more room was still told that there was none.
 A hub of 0.3.1 is sent no parts: it would take each for the only copy, and could neither drop nor withdraw it.
 
 ## Keys for a newcomer

@@ -59,20 +59,28 @@ func (r *Replica) shares(v *folder.Version) (shares []deposit.Share) {
 }
 
 // inParts returns the versions that have begun to cross in parts, and so must end so. One that is no larger
-// than a part, now that the depot has grown, may as well go whole.
+// than a part may as well go whole.
 func (r *Replica) inParts() (dots causal.Set) {
 	for _, m := range r.depot.members {
 		for _, u := range m.Ranges {
 			dots.Add(u.Dot)
 		}
 	}
-	dots = dots.Intersect(r.book.Content)
+	dots = dots.Intersect(r.book.Content).Minus(r.depot.outgrown)
 	for v := range r.archive.tree.Each(slices.Clone(dots)) {
 		if v.Content.Size <= deposit.PartSize(r.depot.memory.Quota) || !deposit.Begun(v.Content.Size, r.shares(v)) {
 			dots.Remove(v.Dot)
 		}
 	}
 	return dots
+}
+
+// noteQuota lets what has begun in parts go whole, and so be deposited, once the depot has grown by half. Smaller changes come from a hub's disk.
+func (r *Replica) noteQuota(was, now int64) {
+	if was > 0 && now >= was+was/2 {
+		r.depot.outgrown = slices.Clone(r.book.Content)
+		r.depot.reconsider()
+	}
 }
 
 // crossed returns the bytes of some versions that other members have, or can collect, in parts.

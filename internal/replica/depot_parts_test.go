@@ -278,3 +278,18 @@ func TestPartsWaitForALinkThatIsNotMetered(t *testing.T) {
 	desktop.SetMetered(false)
 	w.turns(laptop, desktop, "video", video)
 }
+
+func TestALargerQuotaSealsAFileThatHadBegunInParts(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, video := n[0], n[1], random(3*tight)
+	laptop.put("video", video)
+	w.sit(laptop, desktop, laptop)
+	w.depot.SetQuota(8 * tight)
+	w.sit(laptop)
+	if s := laptop.Status(); s.Deposited != 1 || s.Depot.Refusal != nil {
+		t.Fatalf("%d files are deposited, with %+v", s.Deposited, s.Depot)
+	}
+	w.sit(desktop, laptop)
+	desktop.wantFile("video", video)
+	w.wantParcels(0)
+}
