@@ -11,6 +11,8 @@ Found by the simulator, in seed 8200001346.
 - A label names it as the base of an edit that is not here. That holds against a purge too.
 - It has over 128 KiB, a member has it, and an edit of it may be waiting unseen. That ends once the labels are read and the depot has what replaced it, or once that member has heard of that and has nothing new.
 
+A member was first taken to have a version only if its report or the listing said so. But a restart forgets the listing, and the base was then freed under an edit by the member that had collected it. Until the labels are read, any member is now taken to have all that has been in the depot. Doing the same for what a third member could have passed on was tried, and left out: its test passed without it.
+
 A depositor builds on no version that has two successors, so an edit that comes after the deletion goes whole.
 At first it asked that only as it chose the base. A deletion that was deposited during the upload then freed the base, and the edit was called deposited and lost. It now asks again as it seals, and starts over without the base. The chunks that have left are not sent twice.
 
@@ -20,4 +22,4 @@ At first it asked that only as it chose the base. A deletion that was deposited 
 
 **Left.** A purge with the depot out of reach frees the base, as the user asks. A difference that is sealed before its depositor has collected the deletion, and reaches the depot after the holder has left, counts until the holder's next note. A unit's version is kept only once a label names it.
 
-**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`.
+**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`, `TestABaseThatLeftByTheDepotOutlastsARestart`.
