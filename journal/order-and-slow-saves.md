@@ -20,6 +20,21 @@ If the laptop is lost in between, the other device must still have the source.
 | A very long chain | The walks stop at 1,024 changes ahead and 64 back, and the order is then kept. | No bound, which would hold the lock for the length of an import. A run of slow saves costs one step each, since each has already passed the one before. |
 | After a restart | Nothing is remembered. Programs are told apart only within a run, as before, and a deletion follows the earlier changes in its directory. | Having every deletion follow all slow saves of earlier runs. Office programs save by renaming, so every document would wait for the video again. |
 
+## An import of photos
+
+The model has whole files of a few sizes, and sends at once. In `days-photos` one program copies in 350 photos, which are 1.4 quotas, faster than they leave. The rule as modelled gained nothing there.
+
+| | Saves at the next sitting, of 86.7% at best | Small saves |
+|---|---|---|
+| Rooms, marks and asking | 61.2% | 64.8% |
+| The rule, for files of over 1 MiB | 61.3% | 64.8% |
+| For files of over 128 KiB | 67.9% | 91.2% |
+| No file is sent ahead of one that it follows | 69.0% | 100% |
+| Nor is a parcel topped up with such a file | 75.8% | 100% |
+
+The photos that were saved while the backlog still fitted follow each other. The sender took the smallest first, so the depot was filled with a chain that had holes, and nothing after the first hole showed.
+Sorting by the largest file in each one's past was not enough. A parcel of small files was topped up with whichever later one fitted, and that one's followers then looked free to go first.
+
 ## What it costs
 
 An editor that exports a film and then saves a project which names it can show the project first. The film is listed, and cannot be read until it has come.

@@ -15,11 +15,12 @@ import (
 
 func TestMain(m *testing.M) { proctest.Main(m) }
 
-// The rows run at a small fraction of their size. Those left out need root, FUSE or
+// The rows run at a small fraction of their size. Those left out need root, minutes or
 // gigabytes.
 func TestRowsRunAgainstTheRealProgram(t *testing.T) {
 	usual, _ := Rows()
-	for _, name := range slices.DeleteFunc(usual, func(name string) bool { return name == "link" || strings.HasPrefix(name, "path-") }) {
+	usual = slices.DeleteFunc(usual, func(name string) bool { return name == "link" || strings.HasPrefix(name, "path-") })
+	for _, name := range append(usual, "days-office", "room-file") {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			report, err := Run(t.Context(), Options{
