@@ -133,7 +133,10 @@ func longAway(s *session) error {
 	if err != nil {
 		return err
 	}
-	// A hub tidies its books once an hour, and as it starts.
+	// A hub remembers for ten minutes what has gone. It tidies its books once an hour, and as it starts.
+	if err := s.pause(10 * time.Minute); err != nil {
+		return err
+	}
 	if h.hub.process, err = s.start(h.hub.command("hub", "--config", h.hub.home+".config")); err != nil {
 		return err
 	} else if err := s.pause(10 * time.Second); err != nil {
