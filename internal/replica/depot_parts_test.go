@@ -293,3 +293,24 @@ func TestALargerQuotaSealsAFileThatHadBegunInParts(t *testing.T) {
 	desktop.wantFile("video", video)
 	w.wantParcels(0)
 }
+
+// A part shares its lists with older ones, which its own chunks may displace after it has asked about them.
+func TestASleepWaitsForAParcelThatTheDepotHasLackedAChunkOf(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop := n[0]
+	save := laptop.put("video", random(2<<20))
+	laptop.depot.hurrying++ // DepositAll would not return, since the clock stands still meanwhile.
+	l := w.dial(laptop)
+	w.stepUntil(func() bool { return l.up > 1<<20 })
+	x := l.session.loads[len(l.session.loads)-1]
+	x.unsent = x.unsent[1:]
+	w.stepUntil(func() bool { return len(l.session.shuns) > 0 })
+	w.settle()
+	if l.session.atRest() {
+		t.Fatal("it would sleep before it has tried again")
+	}
+	w.run(time.Second)
+	if laptop.wantLevel(save, Deposited, true); !l.session.atRest() {
+		t.Fatal("it does not come to rest")
+	}
+}

@@ -59,6 +59,14 @@ func (s *DepotSession) reviewShuns() {
 	s.shuns = slices.DeleteFunc(s.shuns, func(h shun) bool { return s.r.clock.Passed(h.until) })
 }
 
+// retriesSoon reports whether something that is due has been refused, not for want of room, and is about to be tried again.
+func (s *DepotSession) retriesSoon() bool {
+	soon := s.r.cfg.Now().Add(2 * minShun)
+	return slices.ContainsFunc(s.shuns, func(h shun) bool {
+		return !h.full && !h.until.After(soon) && !s.due.Minus(s.due.Minus(h.Goods)).Empty()
+	})
+}
+
 // free returns what is due, and is neither on its way nor put off.
 func (s *DepotSession) free() deposit.Goods {
 	g := s.due.Minus(s.busy(lane.Bulk))
