@@ -197,11 +197,11 @@ func (f *flow) appendAsks(frame []byte) []byte {
 	f.frugal = f.session.metered()
 	r.wants.fill(&f.supplier)
 	if !r.space.Full() {
-		requests = append(requests, fetcher.Requests(f.source, fetch.Awaited, now)...)
+		requests = append(requests, r.wants.requests(f.source, fetch.Awaited, now)...)
 	}
 	awaited := len(requests) > 0
 	if !r.wants.putOff() {
-		requests = append(requests, fetcher.Requests(f.source, fetch.Spare, now)...)
+		requests = append(requests, r.wants.requests(f.source, fetch.Spare, now)...)
 	}
 	if needed, _ := fetcher.Active(fetch.Needed); len(requests) > 0 && (awaited || needed > 0) {
 		if !awaited {

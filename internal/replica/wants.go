@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/wanted"
 	"lockbox/internal/storage/fetch"
@@ -261,6 +262,16 @@ func (w *wants) mayBeHere(d causal.Dot) bool { return w.Unchecked.Has(d) || w.fe
 
 // checking reports whether some content may be here that the report lacks.
 func (w *wants) checking() bool { return len(w.Unchecked) > 0 || w.fetcher.Walking() }
+
+// requests returns what to ask of a source. If a reader has brought all that a fetch lacked, it may be
+// left in the middle of its walk, and no answer will come to start the rest.
+func (w *wants) requests(s *fetch.Source, last fetch.Rank, now time.Time) []content.ChunkID {
+	ids := w.fetcher.Requests(s, last, now)
+	if len(ids) == 0 && !s.Waiting() && w.fetcher.Walkable() {
+		w.sweepSoon()
+	}
+	return ids
+}
 
 // sweepSoon has the fetches looked over soon. The more there are, the later, or a
 // large refill would do little else.
