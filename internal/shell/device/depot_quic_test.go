@@ -90,6 +90,35 @@ func TestADepotIsReachedByTCPWhileUDPFails(t *testing.T) {
 	}
 }
 
+func TestATransferMovesToTCPWhenUDPBreaksInPart(t *testing.T) {
+	for name, drops := range map[string]func(size int, toHub bool) bool{
+		"up":         func(_ int, toHub bool) bool { return toHub },
+		"down":       func(_ int, toHub bool) bool { return !toHub },
+		"large up":   func(size int, toHub bool) bool { return size > 1000 && toHub },
+		"large down": func(size int, toHub bool) bool { return size > 1000 && !toHub },
+	} {
+		t.Run(name, func(t *testing.T) {
+			onCampus(t, 2, func(c *campus) {
+				const size = 4_000_000
+				a, b := c.nodes[0].down(), c.nodes[1].down()
+				breakMidway := func() {
+					var passed atomic.Int64
+					c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+						return passed.Add(int64(len(packet))) < size/4 || !drops(len(packet), c.isHub(to))
+					}))
+				}
+				breakMidway()
+				c.atMost("a deposit", c.deposit(a.up(), size), 5*time.Second)
+				want, began := a.Status().Files, time.Now()
+				a.down()
+				breakMidway()
+				b.up().eventually("has the file", func() bool { s := b.Status(); return s.Files-s.Absent == want })
+				c.atMost("collecting it", time.Since(began), 5*time.Second)
+			})
+		})
+	}
+}
+
 func TestACallMovesToQUICAfterALostHandshake(t *testing.T) {
 	onCampus(t, 2, func(c *campus) {
 		a, _ := c.nodes[0].down(), c.nodes[1].down()

@@ -21,14 +21,17 @@ const (
 	// A keeper is late once it has acknowledged no packet for lateTrips round trips and lateSlack. That leaves time to send a
 	// lost one again. A hub that is only overloaded goes on acknowledging, and so does not send its devices to the next.
 	lateTrips, lateSlack = 2, 200 * time.Millisecond
+	// A call on QUIC sounds its path at each soundEvery while it is in use, and tries TCP after soundTries in vain.
+	soundEvery, soundTries = time.Second, 3
 	// A call on TCP tries QUIC again after firstUpgrade, and then ever less often.
 	firstUpgrade, lastUpgrade = time.Minute, time.Hour
 )
 
 var (
-	errMute     = fmt.Errorf("the keeper has said nothing, and another is in reach: %w", os.ErrDeadlineExceeded)
-	errLate     = fmt.Errorf("the keeper has stopped answering, and another is in reach: %w", os.ErrDeadlineExceeded)
-	errUpgraded = errors.New("the keeper is in reach by QUIC")
+	errMute      = fmt.Errorf("the keeper has said nothing, and another is in reach: %w", os.ErrDeadlineExceeded)
+	errLate      = fmt.Errorf("the keeper has stopped answering, and another is in reach: %w", os.ErrDeadlineExceeded)
+	errBrokenUDP = errors.New("the keeper is in reach only by TCP")
+	errUpgraded  = errors.New("the keeper is in reach by QUIC")
 )
 
 // handOver ends the call, and leaves a connection for the next.
@@ -110,7 +113,7 @@ func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
 		}
 		// A device that is only receiving has nothing to be acknowledged, so each spell of use ends with a ping.
 		for pinged, silence := false, time.Duration(0); ; {
-			patience, signs := lateTrips*l.RoundTrip()+lateSlack, l.urgent.Signs()
+			patience, signs := l.patience(), l.urgent.Signs()
 			if !pace.Sleep(ctx, max(patience-silence, lateSlack/2)) {
 				return false
 			}
@@ -126,6 +129,49 @@ func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
 		}
 	}
 	return false
+}
+
+// patience is how long an answer from the keeper's machine may take.
+func (l *depotLink) patience() time.Duration { return lateTrips*l.RoundTrip() + lateSlack }
+
+// fallBack moves a call from QUIC to TCP if full packets no longer pass both ways, though some may still come.
+// A line that is only slow holds up TCP's handshake for longer than it does an echo.
+func (c *depotCaller) fallBack(ctx context.Context, l *depotLink, keeper org.Hub) {
+	for {
+		select {
+		case <-l.unsounded:
+		case <-ctx.Done():
+		}
+		if !pace.Sleep(ctx, soundEvery) {
+			return
+		}
+		select {
+		case <-l.unsounded:
+		default:
+		}
+		unechoed := l.sound(ctx)
+		for pause := soundTries * l.patience(); pace.Sleep(unechoed, pause); pause = pace.Jitter(firstWordWait) {
+			if pipe, err := c.hub.DialDepotByTCP(unechoed, keeper); err == nil {
+				c.hub.NoteBrokenUDP()
+				l.handOver(pipe, errBrokenUDP)
+			}
+		}
+	}
+}
+
+// sound goes on sounding the path until an echo has come, and then ends the context that it returns.
+func (l *depotLink) sound(ctx context.Context) context.Context {
+	ctx, echoed := context.WithCancel(ctx)
+	lanes := l.urgent.Lanes()
+	before := lanes.Echoes()
+	l.running.Go(func() {
+		defer echoed()
+		for ctx.Err() == nil && lanes.Echoes() == before {
+			lanes.Sound()
+			pace.Sleep(ctx, l.patience())
+		}
+	})
+	return ctx
 }
 
 // upgrade moves a call from TCP to QUIC, which may have lost only by a packet or to a busy moment at the hub.

@@ -103,14 +103,6 @@ func (s *laneStream) Write(p []byte) (int, error) {
 	return s.carrier.out[s.lane].Write(p)
 }
 
-// knock is a datagram that the peer ignores. It is too large to be taken for a stateless reset, so a hub that has restarted answers with one.
-var knock = [32]byte{knockMark}
-
-const knockMark = 0xff
-
-// Knock sends a packet that the peer acknowledges. It may wait for room.
-func (l *Lanes) Knock() { _ = l.carrier.SendDatagram(knock[:]) } // it fails only at the end
-
 // Arrivals is a count that changes with every packet from the peer.
 func (l *Lanes) Arrivals() uint64 { return l.carrier.arrivals() }
 

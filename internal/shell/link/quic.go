@@ -24,6 +24,7 @@ type quicCarrier struct {
 	control *control
 	out     [lane.Count]io.Writer
 	urgent  *fec.Stream
+	echoes  echoes
 	opened  chan struct{} // closed once the peer's first stream has been taken
 
 	mu     sync.Mutex
@@ -102,7 +103,7 @@ func (q *quicCarrier) takeDatagrams() {
 		datagram, err := q.ReceiveDatagram(context.Background())
 		if err != nil {
 			return
-		} else if len(datagram) > 0 && datagram[0] != knockMark {
+		} else if !q.takeKnock(datagram) {
 			q.urgent.Take(datagram)
 		}
 	}

@@ -86,6 +86,9 @@ func (c *Client) FellSilent(pipe *wire.Pipe) {
 	}
 }
 
+// NoteBrokenUDP says that a keeper which has stopped answering by QUIC does so by TCP.
+func (c *Client) NoteBrokenUDP() { c.udp.noteSilence() }
+
 // MissedQUIC reports whether QUIC may have lost to TCP by chance: it has not been refused, and nor has it run out of time.
 func (c *Client) MissedQUIC(keeper org.Hub) bool {
 	way, _ := c.udp.of(keeper)

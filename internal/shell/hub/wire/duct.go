@@ -65,6 +65,12 @@ func (d quicDuct) signs() uint64 { return d.lanes.Arrivals() }
 func (d quicDuct) close()        { d.lanes.Reset() }
 func (d quicDuct) reset()        { d.lanes.Reset() }
 
+// Lanes returns the QUIC connection under a pipe, or nil.
+func (p *Pipe) Lanes() *link.Lanes {
+	d, _ := p.duct.(quicDuct)
+	return d.lanes
+}
+
 // pipeOf returns the urgent lane.
 func pipeOf(l *link.Lanes) *Pipe {
 	p := newPipe(quicDuct{l.Lane(lane.Urgent), l}, false)
