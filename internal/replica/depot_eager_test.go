@@ -105,3 +105,21 @@ func TestADepotMayNotSendWhatAHelloDidNotAskFor(t *testing.T) {
 		t.Errorf("that gave %v", err)
 	}
 }
+
+func TestNoListingFollowsAComingOnceItsCallerIsEvicted(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	w.visit(n[0], func() { n[0].put("f", random(1000)) })
+	l := w.dial(n[1])
+	l.frozen = [lane.Count]bool{true, true}
+	l.send(lane.Urgent)
+	next := func() parcel.Frame { f, _ := new(parcel.Codec).Parse(l.conns[lane.Urgent].Pull()); return f }
+	if _, ok := next().(*parcel.Coming); !ok {
+		t.Fatal("the first frame is no Coming")
+	}
+	n[0].evict(n[1])
+	w.depot.SetLog(n[0].Log())
+	f := next()
+	if _, refused := f.(*parcel.Refusal); !refused {
+		t.Errorf("it is then sent a %T", f)
+	}
+}

@@ -54,6 +54,8 @@ type Conversation struct {
 	partial    bool
 	short      bool
 
+	lastPage *parcel.Listing // follows a Coming, and passes the gate by itself
+
 	mark      int64 // of the chunks that a keeper has been offered ahead
 	moreAhead bool
 }
@@ -253,11 +255,18 @@ func (c *Conversation) Next(b *Book) []Output {
 		return []Output{{Frame: c.last}}
 	}
 	switch {
+	case c.lastPage != nil:
+		page := c.lastPage
+		c.lastPage = nil
+		return []Output{{Frame: page}}
 	case c.owesListing(b):
 		first := !c.listed
 		out, page := c.offerAhead(b), c.list(b)
 		if first && c.listed && c.hello.Eager && !c.keeper && len(c.wanted) == 0 {
-			out = append(out, c.foresee(b)...)
+			if coming := c.foresee(b); coming != nil {
+				c.lastPage = page
+				return []Output{{Frame: coming}}
+			}
 		}
 		return append(out, Output{Frame: page})
 	case len(c.replies) > 0:

@@ -14,8 +14,8 @@ const (
 )
 
 // foresee acts as if the caller had asked for the notes that have been listed to it, then for the chunks of the newest
-// small parcels that wait for it, and then for those parcels and the rest. It returns the frame that says so, if there are any.
-func (c *Conversation) foresee(b *Book) []Output {
+// small parcels that wait for it, and then for those parcels and the rest. It returns the frame that says so, or nil.
+func (c *Conversation) foresee(b *Book) *parcel.Coming {
 	var notes, news []*entry
 	room := int64(eagerParcelBytes)
 	b.changed.Ascend(c.listedFrom+1, func(_ uint64, e *entry) bool {
@@ -43,7 +43,7 @@ func (c *Conversation) foresee(b *Book) []Output {
 	}
 	c.want(&parcel.Get{Parcels: f.Parcels})
 	c.wanted = slices.Insert(c.wanted, len(notes), chunks...)
-	return []Output{{Frame: f}}
+	return f
 }
 
 // newestChunks takes all of a parcel's chunks or none, since a part may be no whole file.
