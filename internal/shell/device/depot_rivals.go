@@ -135,7 +135,7 @@ func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
 func (l *depotLink) patience() time.Duration { return lateTrips*l.RoundTrip() + lateSlack }
 
 // fallBack moves a call from QUIC to TCP if full packets no longer pass both ways, though some may still come.
-// A line that is only slow holds up TCP's handshake for longer than it does an echo.
+// On a line that is only slow, bytes go on being read, or TCP's handshake is held up for longer than an echo.
 func (c *depotCaller) fallBack(ctx context.Context, l *depotLink, keeper org.Hub) {
 	for {
 		select {
@@ -149,12 +149,23 @@ func (c *depotCaller) fallBack(ctx context.Context, l *depotLink, keeper org.Hub
 		case <-l.unsounded:
 		default:
 		}
-		unechoed := l.sound(ctx)
-		for pause := soundTries * l.patience(); pace.Sleep(unechoed, pause); pause = pace.Jitter(firstWordWait) {
-			if pipe, err := c.hub.DialDepotByTCP(unechoed, keeper); err == nil {
+		for unechoed := l.sound(ctx); unechoed.Err() == nil; {
+			reads, since := l.urgent.Reads(), time.Now()
+			moves := func() bool { // A hub that hears nothing still sends a trickle.
+				silence, _ := l.urgent.Unanswered()
+				return l.urgent.Reads() != reads && silence < time.Since(since)-l.patience()
+			}
+			if !pace.Sleep(unechoed, soundTries*l.patience()) || moves() {
+				continue
+			}
+			pipe, err := c.hub.DialDepotByTCP(unechoed, keeper)
+			if err == nil && !moves() {
 				c.hub.NoteBrokenUDP()
 				l.handOver(pipe, errBrokenUDP)
+			} else if err == nil {
+				pipe.Reset()
 			}
+			pace.Sleep(unechoed, pace.Jitter(firstWordWait))
 		}
 	}
 }

@@ -106,6 +106,9 @@ func (s *laneStream) Write(p []byte) (int, error) {
 // Arrivals is a count that changes with every packet from the peer.
 func (l *Lanes) Arrivals() uint64 { return l.carrier.arrivals() }
 
+// Inflow is a count that grows while data comes, though a read may still wait for a lost packet. Heartbeats hardly change it.
+func (l *Lanes) Inflow() uint64 { return l.carrier.ConnectionStats().BytesReceived / (4 * maxPacket) }
+
 // Unanswered returns how long packets have been on their way with none acknowledged, and the recent round trip.
 func (l *Lanes) Unanswered() (silence, rtt time.Duration) {
 	return l.carrier.control.unanswered(), l.carrier.RTT()

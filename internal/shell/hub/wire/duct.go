@@ -71,6 +71,9 @@ func (p *Pipe) Lanes() *link.Lanes {
 	return d.lanes
 }
 
+// Reads counts the reads that have brought bytes, on both lanes of a QUIC connection.
+func (p *Pipe) Reads() uint64 { return p.reads.Load() + p.Bulk.reads.Load() }
+
 // pipeOf returns the urgent lane.
 func pipeOf(l *link.Lanes) *Pipe {
 	p := newPipe(quicDuct{l.Lane(lane.Urgent), l}, false)
