@@ -57,3 +57,8 @@ Two listed those files and could not read them, and the third did not list them.
 
 By reading, the lab stopped them too soon. It holds a circle back while a save awaits its receipt, but counts those for each run of a device, and this author had crashed since. It does not ask whether a listed file's content is there.
 That is not mended, and the run was not repeated.
+
+## After the trunks and QUIC
+
+Keepers now share four connections, and devices reach depots by QUIC. The first saves a hub CPU and the second costs it some. Do hubs still fill first, and has the tail after a fault shrunk?
+Only the same run on the same machines can say.
