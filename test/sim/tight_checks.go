@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"time"
@@ -197,33 +198,41 @@ func (s *save) followsAnEditWithoutItsBase(d *device) bool {
 	return false
 }
 
-// checkSpare (4) plays the same sittings in a circle without the spare. None may begin with a file more, unless that
-// has only just fitted: each parcel has a few bytes for the spare. Once they differ, so does what their users do.
+// checkSpare (4) plays the same sittings in a circle without the spare. None may begin with a file more, unless that has
+// only just fitted, since each parcel has a few bytes for the spare, or depends on which of two lanes was the quicker.
+// Once they differ, so does what their users do.
 func (r *rota) checkSpare() {
 	if !r.spare || r.disturbed || r.crowded || r.failure != nil || !r.oneIn(2) {
 		return
 	}
-	without := r.playWithoutSpare(0)
+	without := r.playAgain(false, 0)
 	for i := range without {
 		r.counts["check without the spare"]++
 		if slices.Equal(without[i], r.had[i]) {
 			continue
 		}
-		lacked, tighter := besides(without[i], r.had[i]), r.playWithoutSpare(content.MaxChunk)
-		if i < len(tighter) && len(besides(lacked, tighter[i])) < len(lacked) {
+		lacked := besides(without[i], r.had[i])
+		for try := 0; try < 4 && len(lacked) > 0; try++ {
+			with, tighter := r.playAgain(true, 0), r.playAgain(false, content.MaxChunk)
+			if i >= min(len(with), len(tighter)) {
+				return
+			}
+			lacked = besides(besides(lacked, with[i]), besides(lacked, tighter[i]))
+		}
+		if len(lacked) > 0 {
 			r.fail(Same, "4: because of the spare, sitting %d begins without %v", i, lacked)
 		}
-		r.counts["file that only just fitted"] += len(lacked)
+		r.counts["sitting that differs by chance"]++
 		return
 	}
 }
 
-// playWithoutSpare has a quota that is so much smaller. It returns what each sitting began with, or nothing if an own room was full.
-func (r *rota) playWithoutSpare(less int) [][]string {
+// playAgain has other delays, and a quota that is so much smaller. It returns what each sitting began with, or nothing if an own room was full.
+func (r *rota) playAgain(spare bool, less int) [][]string {
 	h := r.household
-	h.spare = false
+	h.spare = spare
 	w := newWorld(r.Schedule, nil)
-	w.CrashAt = 0
+	w.CrashAt, w.rng = 0, rand.New(rand.NewPCG(r.Seed, r.rng.Uint64()))
 	w.setStage(h.scene(0))
 	w.climate = r.climate
 	other := h.begin(w)
@@ -231,7 +240,7 @@ func (r *rota) playWithoutSpare(less int) [][]string {
 	other.work()
 	other.rise()
 	if w.failure != nil && less == 0 {
-		r.fail(w.failure.Check, "without the spare, %s", w.failure.Detail)
+		r.fail(w.failure.Check, "played again, with the spare %t: %s", spare, w.failure.Detail)
 	}
 	if w.failure != nil || other.crowded {
 		return nil
