@@ -3,6 +3,38 @@
 The first sections have what the fixes to 0.3.1 and 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
 
+## Left open by the depot at real sizes
+
+Possible losses, by reading. Each needs the author's disk lost too:
+
+- A difference that is sealed before its depositor has collected the deletion of its base, and reaches the depot after the base's holder has left, on a full disk.
+- A unit's version is kept as a base only once a label that names it has been read.
+
+Seen, and in 0.3.1 too:
+
+- After a kill during the `put` of a tree, editing the local files and putting them again makes a conflict copy of each that the first had saved.
+- `put` of a `cp -a` of a local copy brings back files that another device has deleted or moved.
+- `tar --remove-files` deletes its first files before the archive is saved, so those deletions can arrive while the archive has one copy.
+- A save as vim and emacs make it, and a log's rotation, deposit the old bytes and the new ones whole. With a small quota the other device lists only the backup until all has crossed.
+- Once, `rm` of two files that another device had last saved left each as a conflict copy. Four short scripts did not repeat it.
+
+Seen:
+
+- A deletion that follows a file that does not fit is not applied, and `sync` names only the large file. `rm` of a file of which only a part is here deletes the part, and the file comes back with the rest.
+- A metered `sync` says that the depot cannot supply changes that only wait to be read. On a full disk that refuses names, `status` begins "Safe to close the lid".
+- A home that is restored from before an undo forgets it, so `recover` applies the thief's later changes until it is run again.
+- `sync --wait deposited` waits out its timeout for a file that is in parts, and takes 22 s when a member has just frozen.
+- Parts from an evicted author stay on the collector's disk after `recover --discard`. For some seconds after a start, `--at-risk` calls the depot unreachable.
+- A file of up to 1 MiB is never a draft, so its saves fill a quota of a few MB.
+
+By reading:
+
+- The listed rooms do not show the book's bound of about 110,000 parcels. A thief that sends no marks can fill the room for parts. Only its depositor merges a parcel.
+- A removal does not discard what a trunk has queued for another keeper. Neither the simulator nor the model has offers, a keeper that lists no marks, or the loan of shared room.
+- The excuse `passedASlowSave` is wider than its rule.
+- A waking and each new flow mark the index as changed. Its snapshots are 18% of a mass return's CPU.
+- A hub's TLS takes a key of small order, for which anyone can sign. So a zero key must never stand for nobody. One such comparison was read, and is safe.
+
 ## Left open by the fixes to 0.3.1
 
 - Each sign-on adds a file to the register, which each round lists and each command reads. At 20,000 a sign-on costs 0.4 s of CPU, and at 120,000 it would cost over 2 s. Gathering the files needs a time of arrival for each notice.
