@@ -24,6 +24,8 @@ type depots struct {
 	depositors map[causal.Dot][]depositor
 	// discarded has the work that the owner has chosen to throw away.
 	discarded causal.Set
+	// refusedAt is when a keeper last said that it was full.
+	refusedAt time.Duration
 	// tight is set once the quota has been less than the default.
 	tight bool
 	// mended is set once the faults have ended.

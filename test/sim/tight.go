@@ -18,6 +18,8 @@ const (
 	day = 24 * time.Hour
 	// stepTime is ample for a device to deposit all that fits.
 	stepTime = 10 * time.Second
+	// refusedFor is longer than the chunks of a refused parcel keep their room, and its depositor then waits.
+	refusedFor = 2 * time.Minute
 	// tiny is the size of a small save.
 	tiny = 200
 )
@@ -107,6 +109,9 @@ func (r *rota) work() {
 		}
 		choose(r, deck...)()
 		r.run(stepTime)
+		if r.depots.refusedAt > r.now-refusedFor {
+			r.run(refusedFor)
+		}
 		r.checkStep()
 	}
 }

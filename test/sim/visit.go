@@ -167,6 +167,9 @@ func (v *visit) serveOn(l lane.Lane) {
 		return
 	}
 	f := must.Get(c.keeper.Parse(bytes))
+	if refusal, ok := f.(*parcel.Refusal); ok && refusal.Code == parcel.Full {
+		w.depots.refusedAt = w.now
+	}
 	v.checkServed(f)
 	f = v.distort(f)
 	bytes = c.device.Append(nil, f)
