@@ -118,6 +118,8 @@ func (s *DepotSession) beginPart(p pick) *load {
 		return nil
 	} else if !r.depot.listing.Ranks() {
 		return nil
+	} else if p.Superseded && r.archive.live(p.Dot) && s.stock.Scarce.Has(p.Dot) {
+		return nil // Whoever has saved over it would refuse its parts, and those would keep out the successor's.
 	} else if !s.stock.Scarce.Has(p.Dot) && !r.depot.memory.Seen.Has(p.Dot) {
 		s.novel.Add(p.Dot)
 	}

@@ -56,6 +56,10 @@ func TestSchedulesInWhichAParcelStayed(t *testing.T) {
 	}
 }
 
+func TestPartsOfAFileThatWasSavedOverKeepOutNoOthers(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-spare", First: 8510002696, Seeds: 1})
+}
+
 func TestARehearsalTakesACheckpointWhileACommitIsDue(t *testing.T) {
 	sweep(t, Sweep{First: 8200004231, Seeds: 1})
 }

@@ -291,18 +291,25 @@ func (r *rota) level() {
 	}
 }
 
-// checkQuiet (5) requires that nothing but notes is deposited, two months after the last save.
+// checkQuiet (5) requires that no version or content is deposited, three months after the last save.
 func (r *rota) checkQuiet() {
 	for month := 0; !r.rough && month < 4 && r.failure == nil; month++ {
-		loads := r.depots.loads
+		before := len(r.depots.hoard.parcels)
 		r.rise()
 		r.skip(25 * day)
 		for _, d := range r.left() {
 			r.sit(d, time.Hour)
 		}
-		if month == 3 && r.depots.loads > loads {
+		if month == 3 && slices.ContainsFunc(r.depots.hoard.parcels[before:], r.bringsWork) {
 			r.fail(Running, "5: parcels are still deposited, long after the last save")
 		}
 	}
 	r.rise()
+}
+
+// bringsWork is false for a note, and for a checkpoint, which is due whenever history has expired.
+func (r *rota) bringsWork(s *parcel.Sealed) bool {
+	sealed, _ := r.unseal(s)
+	label, err := deposit.ParseLabel(sealed)
+	return !isNote(s) && (err != nil || label.Checkpoint == causal.ID{})
 }
