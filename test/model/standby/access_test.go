@@ -4,6 +4,7 @@ package standby
 
 import (
 	"crypto/rand"
+	"errors"
 	"slices"
 
 	"lockbox/internal/base/must"
@@ -12,7 +13,7 @@ import (
 )
 
 var access = world{name: "access", most: 16, play: playAccess, verbs: []string{
-	"sync", "sync", "gossip", "invite", "standby", "phrase", "phrase", "evict", "rescue", "rescue", "rescue", "report", "report", "day", "offboard", "suspend",
+	"sync", "sync", "gossip", "invite", "standby", "phrase", "phrase", "forget", "evict", "rescue", "rescue", "rescue", "report", "report", "day", "offboard", "suspend",
 	"steal", "steal", "steal", "find", "find", "dupe", "forge", "forge", "forge",
 }}
 
@@ -53,7 +54,7 @@ func (w *accessWorld) do(s step) {
 		w.day++
 		w.tell("a day passes")
 	case "report":
-		w.adminEvicts(s.b, func(k *key) bool { return k.thiefs && k.phrase == nil })
+		w.adminEvicts(s.b, w.lost)
 	case "suspend":
 		w.tell("the user is suspended")
 		w.suspended, two[0].suspended, two[1].suspended = true, true, true
@@ -92,6 +93,8 @@ func (w *accessWorld) do(s step) {
 		}
 	case "phrase":
 		w.changePhrase(d, two)
+	case "forget":
+		w.forgetPhrase(d, two)
 	case "steal":
 		w.steal(d)
 	}
@@ -138,9 +141,25 @@ func (w *accessWorld) changePhrase(d *key, two []*keeper) {
 	w.apart = true // A device that is off may have a join that nobody has heard of.
 }
 
+// forgetPhrase has an admin approve a new phrase. That record evicts nothing, and the device is off by then.
+func (w *accessWorld) forgetPhrase(d *key, two []*keeper) {
+	if !w.sync(d, two) || w.exposed {
+		return
+	}
+	next := w.newKey("phrase")
+	draft := must.Get(d.log.ForgottenPhrase(next.public(), d.id()))
+	if err := errors.Join(draft.Sign(next.private, d.private), draft.Approve(cert, helpdesk.private)); err != nil {
+		panic(err)
+	}
+	d.log = must.Get(d.log.Add(draft))
+	w.phrase, w.phrases, w.apart = next, append(w.phrases, next), true
+	w.offer(d, d.log, two...)
+	w.tell("an admin approves a new phrase for %s", d.name)
+}
+
 func (w *accessWorld) evictLost(d *key) {
 	for _, k := range w.evictable(d.log) {
-		if k.thiefs && k.phrase == nil {
+		if w.lost(k) || k.thiefs && k.phrase == nil {
 			d.log = evicted(d.log, k, d, w.phrase)
 		}
 	}
@@ -151,12 +170,16 @@ func (w *accessWorld) rescue(s step) {
 	machine, two := w.newDevice("replacement"), w.two(s.b)
 	machine.approvedOn = w.day
 	w.gossip(two[0], two[1])
-	standby := nth(those(w.keys, func(k *key) bool {
+	released := those(w.keys, func(k *key) bool {
 		return k.phrase == w.phrase && w.gives(two[0], two[1], k, machine, true) && w.gives(two[1], two[0], k, machine, true)
-	}), s.a)
+	})
+	if older := those(released, func(k *key) bool { return !k.sinceLoss }); len(older) > 0 && w.broken != "any-standby-admits" {
+		released = older
+	}
+	standby := nth(released, s.a)
 	if standby == nil {
 		promised := func(k *key) bool { return w.accepted.Live(k.id()) && k.phrase == w.phrase }
-		if slices.ContainsFunc(w.standbys(two[0].log), promised) && !w.suspended && !w.hadPhrase {
+		if slices.ContainsFunc(w.standbys(two[0].log), promised) && !w.suspended && !w.revokedByThief {
 			w.fail("5", "a rescue is refused")
 		}
 		return
@@ -190,7 +213,7 @@ func (w *accessWorld) checkEnd() {
 		}
 	}
 	everywhere()
-	w.adminEvicts(0, func(k *key) bool { return slices.Contains(w.stolen, k) })
+	w.adminEvicts(0, w.lost)
 	everywhere()
 	l := w.keepers[0].log
 	for _, k := range slices.Concat(w.members(l), w.standbys(l)) {
@@ -200,8 +223,13 @@ func (w *accessWorld) checkEnd() {
 			w.fail("7", "%s is live after the offboarding", k.name)
 		}
 	}
+	for _, k := range w.served(l) {
+		if k.phrase != w.phrase && !w.exposed {
+			w.fail("8", "inventories are still sealed to %s, whose phrase has been replaced", k.name)
+		}
+	}
 	for _, k := range w.rescued {
-		if !k.thiefs && !l.Live(k.id()) && !w.apart && !w.offboarded && !w.hadPhrase {
+		if !k.thiefs && !l.Live(k.id()) && !w.apart && !w.offboarded && !w.revokedByThief {
 			w.fail("6", "%s is no member", k.name)
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	small, large = 1, 125
 	huge         = 400
 	day          = 1000 // steps
+	unit         = 2    // the file that stands for a unit, each of whose changes rests on the state before
 )
 
 // A version with no chunks is a deletion. One with several is an edit, or a unit's state that shares files with the one before.
@@ -44,10 +45,17 @@ type device struct {
 	name string
 	holdings
 	backup holdings
-	// believed has the marks that it does not pass on.
+	// believed has the marks that it has taken from inventories, and unasked the members that have yet to answer for those.
 	believed set
+	unasked  []*device
+	// due has the chunks that it has yet to fetch from removed devices' inventories.
+	due set
+	// saved has its own changes since it was last put back from a backup.
+	saved set
 	// filled says that it lists the folder.
 	filled bool
+	// behind says that its inventories end with parcels that it does not remember writing.
+	behind bool
 	// These are times, or zero.
 	stolen, removed int
 	// promises has what it has told its user that a rescue would give, oldest first.
@@ -61,6 +69,8 @@ type inventoryWorld struct {
 	versions []version
 	devices  []*device
 	depot    []*inventory
+	// states has the headers of each addition that a user's device has made.
+	states []set
 	// lastFilled is when a member that lists the folder was last on.
 	lastFilled int
 	// misled says that the user has once given too late a time.
@@ -118,7 +128,13 @@ func (w *inventoryWorld) write(d *device, file, size int, edit bool) {
 	for old := range w.current(d).each {
 		if o := w.versions[old]; o.file == file {
 			v.replaces |= one(old) | o.replaces
-			if edit && size > 0 && v.chunks == 0 && w.whole(d.holdings).has(old) {
+			if size == 0 || v.chunks != 0 || o.chunks == 0 {
+				continue
+			}
+			switch whole := w.whole(d.holdings).has(old); {
+			case file == unit && !whole && d.stolen == 0 && w.broken != "a-part-of-a-unit-takes-changes":
+				return
+			case file == unit && d.stolen == 0, edit && whole:
 				v.chunks = o.chunks
 			}
 		}
@@ -127,7 +143,9 @@ func (w *inventoryWorld) write(d *device, file, size int, edit bool) {
 		v.chunks |= one(n)
 	}
 	w.versions = append(w.versions, v)
-	if d.add(holdings{headers: one(n), chunks: v.chunks}); len(w.members()) == 1 {
+	d.saved |= one(n)
+	d.add(holdings{headers: one(n), chunks: v.chunks & one(n)})
+	if len(w.members()) == 1 {
 		d.firm |= one(n)
 	}
 }
@@ -138,6 +156,31 @@ func (w *inventoryWorld) meet(a, b *device) {
 	b.holdings = a.holdings
 	a.filled = a.filled || b.filled
 	b.filled = a.filled
+	a.unasked = those(a.unasked, func(d *device) bool { return d != b })
+	b.unasked = those(b.unasked, func(d *device) bool { return d != a })
+	w.review(a)
+	w.review(b)
+}
+
+// believe takes what inventories give. Their marks put versions into effect here, and retire nothing.
+func (w *inventoryWorld) believe(d *device, h holdings) {
+	if w.broken != "marks-are-passed-on" {
+		d.believed, h.firm = d.believed|h.firm, 0
+	}
+	d.add(h)
+	d.unasked = those(w.members(), func(other *device) bool { return other != d })
+}
+
+// review ends a device's beliefs once nobody is left to ask, and nothing to fetch. It tells its user what is lost.
+func (w *inventoryWorld) review(d *device) {
+	if d.due != 0 || slices.ContainsFunc(d.unasked, func(other *device) bool { return other.removed == 0 }) || w.broken == "beliefs-never-end" {
+		return
+	}
+	for i := range d.promises {
+		d.promises[i].headers &^= d.believed &^ d.firm &^ w.whole(d.holdings)
+	}
+	d.firm |= d.believed & w.whole(d.holdings)
+	d.believed = 0
 }
 
 func (w *inventoryWorld) stolenMember() bool {

@@ -60,7 +60,7 @@ func (w *inventoryWorld) expire() {
 			case i.author.removed != 0 && w.broken != "the-removed-replace":
 				return false
 			case old.author.removed != 0 && i.author != old.author:
-				return w.now >= old.author.removed+30*day && i.complete > old.author.removed
+				return w.now >= old.author.removed+30*day && i.complete > old.author.removed && !w.isAwaited(old)
 			}
 			return (i.author == old.author || w.broken == "anyones-replaces") && i.begun > old.begun && i.complete >= old.last().at
 		}
@@ -69,6 +69,20 @@ func (w *inventoryWorld) expire() {
 		}
 	}
 	w.depot = kept
+}
+
+// isAwaited reports whether a member that has taken a removed device's inventory has yet to sign for its content.
+func (w *inventoryWorld) isAwaited(i *inventory) bool {
+	fetching := func(d *device) bool { return d.due&i.upTo(w.now).chunks != 0 }
+	return slices.ContainsFunc(w.members(), fetching) && w.broken != "names-release-the-content"
+}
+
+// fetch ends a rescue that has taken only the names so far.
+func (w *inventoryWorld) fetch(d *device) {
+	if d.due&^d.chunks&^w.chunks(func(*inventory) bool { return true }) != 0 {
+		w.fail("10", "what %s was still to fetch has gone", d.name)
+	}
+	d.chunks, d.due = d.chunks|d.due, 0
 }
 
 // choose returns what a device would add now. Small files go first, then the newest, and then
@@ -112,6 +126,9 @@ func (w *inventoryWorld) tend(d *device, short bool) {
 	} else if d.filled {
 		w.lastFilled = w.now
 	}
+	if !short {
+		w.fetch(d)
+	}
 	own := those(w.depot, func(i *inventory) bool { return i.author == d })
 	var sound, fresh *inventory
 	for _, i := range own {
@@ -119,9 +136,14 @@ func (w *inventoryWorld) tend(d *device, short bool) {
 			sound, fresh = i, nil
 		}
 	}
-	if sound != nil && sound.last().headers&^d.headers != 0 && w.broken != "a-restored-device-begins-afresh" {
-		d.add(sound.upTo(w.now))
+	if sound != nil && d.behind && w.broken != "a-restored-device-begins-afresh" {
+		w.believe(d, sound.upTo(w.now))
 	}
+	if fresh != nil && d.behind && w.broken != "a-restored-device-goes-on" {
+		w.depot, fresh = those(w.depot, func(i *inventory) bool { return i != fresh }), nil
+	}
+	d.behind = false
+	w.review(d)
 	var kept set
 	if sound != nil {
 		kept = sound.last().keeps
@@ -143,6 +165,7 @@ func (w *inventoryWorld) tend(d *device, short bool) {
 	} else if !sound.last().same(a) && (fresh == nil || w.broken != "additions-wait-for-the-fresh-one") {
 		sound.additions, sound.changed = append(sound.additions, a), true
 	}
+	w.states = append(w.states, d.headers)
 	a.headers = w.shown(d) & (a.firm | a.keeps)
 	d.promises = append(d.promises, a)
 	if len(own) > 3 {

@@ -7,6 +7,7 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
@@ -23,6 +24,8 @@ type key struct {
 	phrase *key
 	// thiefs says that the thief has it.
 	thiefs bool
+	// sinceLoss says that a lost device admitted it after the loss, directly or through others.
+	sinceLoss bool
 	// approvedOn is the day on which the helpdesk last approved a rescue for it, or zero.
 	approvedOn int
 }
@@ -143,6 +146,16 @@ func (w *accessWorld) members(l *circle.Log) []*key {
 	return those(w.keys, func(k *key) bool { return k.phrase == nil && l.Live(k.id()) })
 }
 
+// lost reports whether a key goes when the stolen devices are reported, with the true times.
+func (w *accessWorld) lost(k *key) bool {
+	return slices.Contains(w.stolen, k) || k.sinceLoss && (k.phrase == nil || w.broken != "a-standby-outlives-its-thief")
+}
+
+// served returns the standbys for which a member with some log deposits inventories.
+func (w *accessWorld) served(l *circle.Log) []*key {
+	return those(w.standbys(l), func(k *key) bool { return l.IsOwner(k.phrase.public()) || w.broken == "a-standby-outlives-its-phrase" })
+}
+
 func (w *accessWorld) standbys(l *circle.Log) []*key {
 	return those(w.keys, func(k *key) bool { return k.phrase != nil && l.Live(k.id()) })
 }
@@ -180,7 +193,8 @@ func (w *accessWorld) offer(from *key, l *circle.Log, to ...*keeper) (all bool) 
 
 // gives reports whether a keeper, having heard from another, gives its piece to a machine. That signs this very request with the phrase, or does not.
 func (w *accessWorld) gives(k, other *keeper, standby, machine *key, withPhrase bool) bool {
-	if machine.approvedOn != w.day && (w.broken != "sign-on-approves" || len(w.stolen) == 0) {
+	excused := w.broken == "sign-on-approves" && len(w.stolen) > 0 || w.broken == "a-member-needs-no-approval" && w.accepted.Live(machine.id())
+	if machine.approvedOn != w.day && !excused {
 		return false
 	} else if w.broken == "a-keeper-asks-no-other" {
 		other = k

@@ -63,7 +63,7 @@ func (w *inventoryWorld) userDoes(d *device, s step) {
 		d.backup = d.holdings
 		return
 	case "restore":
-		d.holdings = d.backup
+		d.holdings, d.believed, d.saved, d.behind = d.backup, 0, 0, true
 		w.tell("%s is put back from a backup", d.name)
 	case "invite", "meet":
 		other := nth(w.inHand(), s.b)
@@ -110,6 +110,9 @@ func (w *inventoryWorld) thiefDoes(d *device, verb string) {
 	for _, i := range those(w.depot, func(i *inventory) bool { return i.author == d }) {
 		i.additions = append(i.additions, a)
 	}
+	if w.broken == "receipts-count" { // He signs as a guest for the others' parcels, which then have two copies and nobody waiting.
+		w.depot = those(w.depot, func(i *inventory) bool { return i.author == d })
+	}
 	w.depot = append(w.depot, &inventory{author: d, begun: w.now, complete: w.now, additions: []addition{{at: w.now}}})
 }
 
@@ -138,21 +141,31 @@ func (w *inventoryWorld) rescue(s step) {
 		if d.stolen == 0 || late || w.broken == "no-time-is-asked" {
 			return w.now
 		}
+		if w.broken == "one-time-for-all" {
+			return slices.MaxFunc(w.devices, func(a, b *device) int { return a.stolen - b.stolen }).stolen
+		}
 		return d.stolen
 	}
+	var taken holdings
+	var ofMembers set
 	for _, i := range w.depot {
 		if at := cut(i.author); i.complete != 0 && i.complete <= at || w.broken == "a-part-is-taken" && i.begun <= at {
-			machine.add(i.upTo(at))
+			taken.add(i.upTo(at))
 			machine.filled = true
+			if i.author.removed == 0 {
+				ofMembers |= i.upTo(at).chunks
+			}
 		}
 	}
-	switch w.broken {
-	case "marks-stay-with-the-rescued":
-		machine.believed, machine.firm = machine.firm, 0
-	case "marks-are-not-believed":
-		machine.firm = 0
+	if w.broken == "marks-are-not-believed" {
+		taken.firm = 0
 	}
+	w.believe(machine, taken)
 	w.checkRescue(machine, late)
+	if s.c%3 == 0 {
+		w.tell("and sleeps before it has fetched the content")
+		machine.chunks, machine.due = ofMembers, taken.chunks&^ofMembers
+	}
 }
 
 // owes reports whether a rescue must still give what a device has promised.
@@ -166,10 +179,9 @@ func (w *inventoryWorld) owes(d *device) bool {
 }
 
 func (w *inventoryWorld) checkRescue(machine *device, late bool) {
-	sawAState, listed := false, w.shown(machine)|w.replaced(w.shown(machine))
+	listed := w.shown(machine) | w.replaced(w.shown(machine))
 	for _, d := range w.devices {
 		for n, p := range d.promises {
-			sawAState = sawAState || p.headers&^machine.headers == 0
 			if w.crowded && n < len(d.promises)-1 {
 				p.headers &= p.firm
 			}
@@ -182,26 +194,43 @@ func (w *inventoryWorld) checkRescue(machine *device, late bool) {
 			}
 		}
 	}
-	if machine.filled && !sawAState && !late {
-		w.fail("3", "%s lists a part of the past as the folder", machine.name)
-	}
 	w.misled = w.misled || late
 	if !w.misled && slices.ContainsFunc(slices.Collect(machine.headers.each), func(v int) bool { return w.versions[v].thiefs }) {
 		w.fail("4", "%s has a change of the thief's", machine.name)
 	}
+	partial, had := machine.headers, those(w.states, func(s set) bool { return s&^machine.headers == 0 })
+	for _, state := range had {
+		partial &^= state
+	}
+	if machine.filled && (partial != 0 || len(had) == 0) && !late {
+		w.fail("3", "%s lists a part of the past as the folder", machine.name)
+	}
 }
 
-// checkEnd has all the user's devices meet.
+// checkEnd has the stolen devices evicted, and all the others meet.
 func (w *inventoryWorld) checkEnd() {
-	all := w.inHand()
-	for _, d := range slices.Concat(all, all) {
-		if d != all[0] {
-			w.meet(all[0], d)
+	w.evictLost()
+	all := w.members()
+	for _, d := range all {
+		w.fetch(d)
+	}
+	for _, a := range all {
+		for _, b := range those(all, func(b *device) bool { return b != a }) {
+			w.meet(a, b)
 		}
+		w.review(a)
 	}
 	for _, d := range all {
 		if w.current(d) != w.current(all[0]) {
 			w.fail("7", "%s and %s end with different folders", all[0].name, d.name)
+		}
+	}
+	for _, d := range all {
+		whole := w.whole(d.holdings)
+		if d.saved&^whole != 0 {
+			w.fail("9", "a save on %s opens nowhere", d.name)
+		} else if hidden := w.replaced(w.current(d)&^whole) & whole &^ w.replaced(whole); w.sizeOf(hidden) > 0 {
+			w.fail("8", "%s has a file whole, and shows a version that nobody has in its place", d.name)
 		}
 	}
 }

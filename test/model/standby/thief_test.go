@@ -17,9 +17,10 @@ type thief struct {
 	// stored has the machines that hold a standby's share, each with that standby.
 	stored [][2]*key
 	// logs are all that he has seen.
-	logs      []*circle.Log
-	hadPhrase bool
-	// exposed says that he has had the user's phrase together with a device or an approval that still counted.
+	logs []*circle.Log
+	// revokedByThief says that he has signed an eviction or a new phrase, which may void any join.
+	revokedByThief bool
+	// exposed says that he has had the user's phrase together with an approval that still counted.
 	// Only a new phrase is promised to end that.
 	exposed bool
 }
@@ -39,7 +40,7 @@ func (w *accessWorld) steal(d *key) {
 func (w *accessWorld) thiefDoes(s step) {
 	switch s.verb {
 	case "find":
-		w.phrase.thiefs, w.hadPhrase = true, true
+		w.phrase.thiefs = true
 		w.tell("the thief finds the phrase")
 	case "dupe": // The helpdesk is shown only requests that the phrase has signed.
 		if w.phrase.thiefs {
@@ -65,17 +66,19 @@ func (w *accessWorld) forge(s step) {
 		w.tell("the thief has %s leave", by.name)
 	case kind == 1:
 		target := nth(slices.Concat(w.members(l), w.standbys(l)), s.c/8)
-		l = evicted(l, target, by, phrase)
+		l, w.revokedByThief = evicted(l, target, by, phrase), true
 		w.tell("the thief evicts %s", target.name)
 	case kind == 2:
 		next := w.newKey("phrase")
 		l, next.thiefs, w.phrases = rephrased(l, next, by, phrase), true, append(w.phrases, next)
+		w.revokedByThief = true
 		w.tell("the thief changes the phrase")
 	default:
 		k := w.newDevice("thief")
 		if k.thiefs = true; kind < 6 && by.phrase == nil {
 			k.name, k.phrase = "the standby of "+k.name, phrase
 		}
+		k.sinceLoss = by.sinceLoss || slices.Contains(w.stolen, by)
 		l = joined(l, k, by, phrase)
 		w.tell("the thief has %s admit %s", by.name, k.name)
 	}
@@ -94,8 +97,7 @@ var stranger = newKey("stranger")
 func (w *accessWorld) askEverywhere() {
 	machines := those(w.keys, func(k *key) bool { return k.thiefs && k.phrase == nil })
 	for _, m := range machines {
-		counts := m.approvedOn == w.day || slices.Contains(w.stolen, m)
-		w.exposed = w.exposed || w.phrase.thiefs && counts && state(w.accepted, m) != circle.Evicted
+		w.exposed = w.exposed || w.phrase.thiefs && m.approvedOn == w.day && state(w.accepted, m) != circle.Evicted
 	}
 	machines = append(machines, stranger)
 	for _, standby := range those(w.keys, func(k *key) bool { return k.phrase != nil && !k.thiefs }) {
