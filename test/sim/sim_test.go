@@ -60,6 +60,11 @@ func TestPartsOfAFileThatWasSavedOverKeepOutNoOthers(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-spare", First: 8510002696, Seeds: 1})
 }
 
+func TestNoBaseIsSentForAnEditThatIsOnlyHistory(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-three", First: 8510003127, Seeds: 1})
+	sweep(t, Sweep{Scene: "tight-late", First: 8510003163, Seeds: 1})
+}
+
 func TestARehearsalTakesACheckpointWhileACommitIsDue(t *testing.T) {
 	sweep(t, Sweep{First: 8200004231, Seeds: 1})
 }

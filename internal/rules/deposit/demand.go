@@ -38,7 +38,8 @@ func (m *Member) Demand(report *copies.Report, s *Stock, l *Listing, called int6
 	d.Shared = d.Content.Intersect(s.Scarce)
 	if d.InUse {
 		bases := coming.bases.Intersect(s.Held).Minus(s.Scarce).Minus(s.Spent).Minus(has.Content).Minus(coming.Content)
-		d.Shared = d.Shared.Union(d.Content.Minus(spent)).Union(l.basesFor(report.ID, bases, has.Content.Union(m.Content)))
+		history := s.Held.Minus(s.Content).Minus(s.Scarce) // It has two copies, and has been replaced for good.
+		d.Shared = d.Shared.Union(d.Content.Minus(spent)).Union(l.basesFor(report.ID, bases, has.Content.Union(m.Content).Union(history)))
 	}
 	d.Content = d.Shared.Union(d.Content.Intersect(d.Headers)).Union(Fresh(d.Content).Minus(spent))
 	d.Asked, d.Urged = d.Shared.Intersect(has.Headers), d.Shared.Intersect(m.Content.Union(m.First))
