@@ -5,7 +5,7 @@ where 94 to 100% could have been. A video larger than the quota never arrived, a
 
 A design for this had four ranks, merged parcels, parts with one collector at a time, and unlisted uploads for files that are saved often. It had never run, so it was modelled first, in `test/model/room`.
 This page has the rules as the model left them. The promises of the depot stay, apart from the narrower one on order in rule 7.
-Where the build departs from them is told [below](#the-hub-as-built) for the hub, and in [parts, keys and stored labels](depot-parts.md) and [passing a slow save](order-and-slow-saves.md).
+Where the build departs from them is told [below](#the-hub-as-built) for the hub, and in [parts, keys and stored labels](depot-parts.md) and [passing a slow save](order-and-slow-saves.md). [The proof](depot-days.md) has what the product then measured.
 
 ## The rules
 
