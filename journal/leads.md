@@ -25,6 +25,7 @@ Seen:
 - A home that is restored from before an undo forgets it, so `recover` applies the thief's later changes until it is run again.
 - `sync --wait deposited` waits out its timeout for a file that is in parts, and takes 22 s when a member has just frozen.
 - Parts from an evicted author stay on the collector's disk after `recover --discard`. For some seconds after a start, `--at-risk` calls the depot unreachable.
+- In `two-shores`, 0.9 points of saves are not there, and the p99 of a deposit is 3.4 s. Neither is traced. QUIC has no test beside a web proxy, and has not run on Windows.
 - A file of up to 1 MiB is never a draft, so its saves fill a quota of a few MB.
 
 By reading:
