@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
@@ -243,4 +246,38 @@ func TestASaveInAUnitIsNotDepositedAheadOfItsState(t *testing.T) {
 	desktop.SetMetered(false)
 	w.visit(desktop)
 	desktop.wantFile("talk.key/notes/first", []byte("text"))
+}
+
+// An import is not in stock before its commit, and is overwritten elsewhere meanwhile. Its bytes then leave only with the change.
+func TestAChangeOfModeIsNotDepositedAheadOfItsBytes(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	l := w.dial(laptop)
+	w.run(time.Second)
+	lease := laptop.Lease(lane.Bulk)
+	defer lease.Release()
+	ref, key, err := w.codec.Write(lease, bytes.NewReader(random(5000)))
+	must.Get(0, err)
+	laptop.stalled = true
+	must.Get(laptop.Change(lane.Bulk, func(t *folder.Tree) ([]folder.Draft, error) {
+		p := t.At(folder.DirID{}).Plan(rand.Reader, w.now.UnixNano())
+		err := p.Put("f", folder.Write{Content: ref, Key: key})
+		return p.Drafts, err
+	}))
+	laptop.Do(CommitUrgent)
+	w.run(time.Second)
+	w.visit(desktop)
+	desktop.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{}) })
+	change := laptop.plan(func(p *folder.Plan) error { return p.SetAttrs("f", folder.Attrs{Mode: new(uint32(0o700))}) })
+	laptop.Do(CommitUrgent)
+	w.run(time.Second)
+	w.visit(desktop)
+	laptop.stalled = false
+	w.run(maxShun)
+	laptop.wantLevel(change, Deposited, true)
+	l.hangUp()
+	w.visit(desktop)
+	if desktop.archive.tree.Waiting.Has(change.last) {
+		t.Errorf("the change does not show\n%s", Describe(desktop.Replica))
+	}
 }
