@@ -102,14 +102,16 @@ func (l *Listing) basesBeside(some []*Item) (bases causal.Set) {
 }
 
 // BasesOf returns the versions outside a batch on which one of its contents may rest, and whether it came without some of its chunks.
+// One that any of the parcels has complete stays so: a member may have asked for that, and would ask again.
 func (b *Batch) BasesOf(d causal.Dot) (bases causal.Set, partial bool) {
 	var met causal.Set
 	for work := []causal.Dot{d}; len(work) > 0; work = work[1:] {
 		i := slices.IndexFunc(b.Old, func(it *Item) bool { return it.Label.Whole.Has(work[0]) })
+		complete := func(it *Item) bool { return it.Label.Whole.Has(work[0]) && !it.Label.Partial.Has(work[0]) }
 		if i < 0 {
 			bases.Add(work[0])
-		} else if label := b.Old[i].Label; label.Partial.Has(work[0]) {
-			fresh := label.Bases().Minus(met)
+		} else if !slices.ContainsFunc(b.Old, complete) {
+			fresh := b.Old[i].Label.Bases().Minus(met)
 			met.AddAll(fresh)
 			work, partial = slices.AppendSeq(work, fresh.All()), true
 		}
