@@ -26,6 +26,10 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost. |
 | 8600053269, `half-told-hard`, at 889d94c1 | The same | **Open**, in the check. A device deletes `a/c`, and `a` 17 ms later, while another moves `a`. That cannot be told from `rm -r a`, so the deleter refills both, as it is meant to. The mover had only an earlier version of the file, and `whyRefilled` wants it to have had this one. The excuse was left narrow. |
 | 8600046834, at 0777c7ce | An undo does not list a file that comes back | [Fixed](undo-lists-the-losing-rename.md). |
+| 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | **Open.** Nothing is lost, and a sixth round ends it. An author has lost a save's bytes, and its later changes wait for the waiver. That needs every member's denial, carried by the others. The members hold a later move that the author cannot fetch, so each new run takes the full set of answers for stale and asks again, which discards the denials. Not tried: keeping the denials across such a question. |
+| 8300031174, at 15696bd0 | A rename is gone | **Open**, by the trace in the check. The renamed bytes were on their author's disk and in the depot, and both were erased. The rename is said again on the file's earlier bytes. `whyBytesLost` excuses only bytes that are still listed. |
+| 8600100021, at 4ee60b32 | A change of mode is called deposited, and does not show | [Fixed](change-of-mode-deposited-ahead-of-its-bytes.md). |
+| 8600105828, at 9ae53783 | The devices never go quiet | [Fixed](merge-undoes-a-complete-deposit.md). |
 | 8600027151, at af5cf34b | A change is called deposited, and does not show | The check. The verdict was true, six seconds earlier. It named two holders and so was left to the checks of synced, which the save was not. Such a verdict is now rehearsed at once. |
 | 8600058693, at 6faf30e4; 8600066128, at bded62e2; 8600069694, at 5cf5f5f7; 8600072665 and 8600073677, at dafb59d9 | The same | The check, since it rehearses such verdicts. In each a stolen member claims a file that it lacks, which passes for synced, as the threat model allows. It has the file's new directory and does not claim that, so the save is deposited and not synced. Only claimed bytes were excused. Headers now are too, if the verdict names no holder but liars. The depot's rooms, marks and parts play no part. |
 | 8600050842, at 889d94c1 | A recovery is called incomplete | The check. A cache has no room for a replaced content that was deposited without its header, and says so. `checkIncomplete` knew only the current ones. |
