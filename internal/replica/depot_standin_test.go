@@ -266,12 +266,13 @@ func TestAChangeOfModeIsNotDepositedAheadOfItsBytes(t *testing.T) {
 	}))
 	laptop.Do(CommitUrgent)
 	w.run(time.Second)
-	w.visit(desktop)
-	desktop.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{}) })
+	l.frozen[lane.Urgent] = true
+	w.visit(desktop, func() { desktop.plan(func(p *folder.Plan) error { return p.Put("f", folder.Write{}) }) })
 	change := laptop.plan(func(p *folder.Plan) error { return p.SetAttrs("f", folder.Attrs{Mode: new(uint32(0o700))}) })
-	laptop.Do(CommitUrgent)
+	// So it is when the import's commit has synced the chunks, and has yet to end.
+	laptop.mu.Do(func() { laptop.committer.pending[lane.Urgent].Add(change.last) })
+	l.frozen[lane.Urgent] = false
 	w.run(time.Second)
-	w.visit(desktop)
 	laptop.stalled = false
 	w.run(maxShun)
 	laptop.wantLevel(change, Deposited, true)
