@@ -76,7 +76,7 @@ func TestADepotIsReachedByTCPWhileUDPFails(t *testing.T) {
 				a.put("f", "by TCP", replica.Deposited)
 
 				byUDP := c.filterUDP(func([]byte) bool { return true })
-				time.Sleep(20 * time.Minute)
+				time.Sleep(12 * time.Minute)
 				byUDP.Store(0)
 				if c.deposit(a, size); byUDP.Load() < size {
 					c.t.Errorf("only %d bytes went by UDP once it worked again", byUDP.Load())

@@ -191,7 +191,7 @@ func (c *depotCaller) upgrade(ctx context.Context, l *depotLink, keeper org.Hub)
 	if c.hub.MissedQUIC(keeper) {
 		pause = 0
 	}
-	for ; pace.Sleep(ctx, pause) && c.gate.Pass(ctx, pace.ToSpares); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
+	for ; pace.Sleep(ctx, c.hub.UDPRest()+pause) && c.gate.Pass(ctx, pace.ToSpares); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
 		if pipe, err := c.hub.DialDepotByQUIC(ctx, keeper); err == nil {
 			l.handOver(pipe, errUpgraded)
 		}

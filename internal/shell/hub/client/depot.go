@@ -40,10 +40,10 @@ type udpWay struct {
 	failed bool
 }
 
-func (u *udpWays) of(hub org.Hub) (_ udpWay, rests bool) {
+func (u *udpWays) of(hub org.Hub) udpWay {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.to[hub.Key], time.Now().Before(u.restsTo)
+	return u.to[hub.Key]
 }
 
 func (u *udpWays) note(hub org.Hub, way udpWay) {
@@ -89,11 +89,15 @@ func (c *Client) FellSilent(pipe *wire.Pipe) {
 // NoteBrokenUDP says that a keeper which has stopped answering by QUIC does so by TCP.
 func (c *Client) NoteBrokenUDP() { c.udp.noteSilence() }
 
-// MissedQUIC reports whether QUIC may have lost to TCP by chance: it has not been refused, and nor has it run out of time.
-func (c *Client) MissedQUIC(keeper org.Hub) bool {
-	way, _ := c.udp.of(keeper)
-	return !way.failed
+// UDPRest returns for how much longer UDP is left alone.
+func (c *Client) UDPRest() time.Duration {
+	c.udp.mu.Lock()
+	defer c.udp.mu.Unlock()
+	return max(0, time.Until(c.udp.restsTo))
 }
+
+// MissedQUIC reports whether QUIC may have lost to TCP by chance: it has not been refused, and nor has it run out of time.
+func (c *Client) MissedQUIC(keeper org.Hub) bool { return !c.udp.of(keeper).failed }
 
 // DialAnyDepot is DialDepot for the first of some keepers to answer. Each has a lead over the next.
 func (c *Client) DialAnyDepot(ctx context.Context, keepers []org.Hub) (*wire.Pipe, error) {
@@ -112,8 +116,7 @@ func (c *Client) DialAnyDepot(ctx context.Context, keepers []org.Hub) (*wire.Pip
 func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	way, _ := c.udp.of(keeper)
-	return firstPipe(ctx, way.lead(),
+	return firstPipe(ctx, c.udp.of(keeper).lead(),
 		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
 		func(ctx context.Context) (*wire.Pipe, error) {
 			pipe, err := c.DialDepotByTCP(ctx, keeper)
@@ -133,8 +136,7 @@ func (c *Client) DialDepotByTCP(ctx context.Context, keeper org.Hub) (*wire.Pipe
 
 // DialDepotByQUIC opens both lanes. It fails if TCP is known to be better.
 func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
-	way, rests := c.udp.of(keeper)
-	if c.cfg.UDP == nil || rests {
+	if c.cfg.UDP == nil || c.UDPRest() > 0 {
 		return nil, errNoQUIC
 	}
 	places, err := resolve(ctx, keeper.Addr)
@@ -153,7 +155,7 @@ func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pip
 		})
 	}
 	began := time.Now()
-	pipe, err := firstPipe(ctx, way.lead()/2, dials...)
+	pipe, err := firstPipe(ctx, c.udp.of(keeper).lead()/2, dials...)
 	if !errors.Is(err, context.Canceled) {
 		c.udp.note(keeper, udpWay{took: time.Since(began), failed: err != nil})
 	}
