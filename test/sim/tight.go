@@ -110,9 +110,10 @@ func (r *rota) work() {
 		choose(r, deck...)()
 		r.run(stepTime)
 		if r.depots.refusedAt > r.now-refusedFor {
+			r.checkStep(true)
 			r.run(refusedFor)
 		}
-		r.checkStep()
+		r.checkStep(false)
 	}
 }
 

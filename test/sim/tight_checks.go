@@ -29,7 +29,8 @@ type roomChecks struct {
 	had [][]string
 }
 
-func (r *rota) checkStep() {
+// checkStep leaves out check 9 while the chunks of a refused parcel may still keep their room.
+func (r *rota) checkStep(refused bool) {
 	if r.failure != nil || !r.on.honest() {
 		return
 	}
@@ -37,12 +38,12 @@ func (r *rota) checkStep() {
 	r.checkWhole()
 	r.checkDeletions()
 	if !r.rough {
-		r.checkTaken()
+		r.checkTaken(refused)
 	}
 }
 
 func (r *rota) checkSitting() {
-	if r.checkStep(); r.failure != nil || !r.on.honest() {
+	if r.checkStep(false); r.failure != nil || !r.on.honest() {
 		return
 	}
 	var whole []string
@@ -139,7 +140,7 @@ func (r *rota) checkDeletions() {
 
 // checkTaken requires that the device's new files are deposited: a small one unless its own room is full (2), and
 // one of up to a part's size unless files with one copy fill the depot (9).
-func (r *rota) checkTaken() {
+func (r *rota) checkTaken(refused bool) {
 	own, shared := 0, 0
 	for _, s := range r.held {
 		switch marks := r.depots.hoard.marksOf(s); {
@@ -156,7 +157,7 @@ func (r *rota) checkTaken() {
 		}
 		if size := len(s.text.data); size <= tiny && !r.crowded {
 			r.fail(Durable, "2: %v is small and is not deposited, though its author has room", s)
-		} else if size <= r.quota/16 && shared+size <= r.quota*13/16 {
+		} else if !refused && size <= r.quota/16 && shared+size <= r.quota*13/16 {
 			r.fail(Durable, "9: %v is kept out of the depot by what is worth less", s)
 		}
 	}

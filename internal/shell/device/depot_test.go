@@ -144,7 +144,7 @@ func TestADepositTakesOneRoundTripAndOneFsync(t *testing.T) {
 				took = append(took, c.deposit(a, size))
 				c.fsync.Store(0)
 			}
-			c.atMost(fmt.Sprint(size, " bytes"), median(took), (campusLink.Floor(size)+fsync)*13/10)
+			c.atMost(fmt.Sprint(size, " bytes"), median(took), (campusLink.RTT+fsync)*13/10+campusLink.Transfer(size)*11/10)
 		}
 	})
 }
