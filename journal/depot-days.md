@@ -40,4 +40,4 @@ And the hub's book seemed as large as ever. It is rewritten once an hour, and re
 | A new device lists nothing at its first sitting. | It lists only after an answer to its own question, which takes a member's turn. [Depositing its names sooner](depot-parts.md#a-new-device-by-turns) did not help. |
 | The book has 463 kB. | A circle's only keeper writes each block twice, so that is about 230 kB of records. |
 
-One schedule still fails check 4: seed 8510002226 of `tight-spare`. By its trace, parts that the device in use does not take stay for the spare, and keep that device's own parts out for a round.
+One more schedule failed check 4, since [the parts of a deleted file stayed for the spare](bugs/parts-of-a-deleted-file-keep-others-out.md).

@@ -234,7 +234,7 @@ func (s *DepotSession) withdrawParts() {
 		v := r.archive.tree.Get(it.Label.Part.Dot)
 		switch {
 		case v == nil || it.Damaged || s.spurned(it, v):
-		case r.archive.live(v.Dot) || s.due.Content.Has(v.Dot):
+		case r.archive.live(v.Dot), s.due.Content.Has(v.Dot) && s.worthSending(v, s.bases()):
 			continue
 		default:
 			heir := r.archive.liveHeir(v)

@@ -314,3 +314,34 @@ func TestASleepWaitsForAParcelThatTheDepotHasLackedAChunkOf(t *testing.T) {
 		t.Fatal("it does not come to rest")
 	}
 }
+
+func TestPartsThatAMemberHasNoUseForLeaveItRoom(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "spare")
+	laptop, desktop, second := n[0], n[1], random(2*tight)
+	laptop.put("video", random(3*tight))
+	w.sit(laptop, desktop)
+	desktop.inOrder = true
+	desktop.put("film", second)
+	desktop.remove("video")
+	if sittings, sent := w.turns(desktop, laptop, "film", second); sittings > 3 || sent > len(second)*11/10 {
+		t.Fatalf("it took %d sittings and %d bytes", sittings, sent)
+	}
+}
+
+func TestThePartsOfAFileGoInTheSittingThatDeletesIt(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop", "spare")
+	laptop := n[0]
+	laptop.put("video", random(2*tight))
+	l := w.dial(laptop)
+	if w.run(time.Second); len(laptop.depot.listing.Parts()) == 0 {
+		t.Fatal("it has sent no part")
+	}
+	laptop.inOrder = true
+	laptop.put("note", random(100))
+	laptop.remove("video")
+	w.run(time.Second)
+	l.hangUp()
+	if parts := laptop.depot.listing.Parts(); len(parts) > 0 {
+		t.Fatalf("%d parts stay", len(parts))
+	}
+}

@@ -9,4 +9,4 @@ The desktop refused them, but parts displace no parts, so its own never fitted.
 
 **Fix.** No part is sent of a version that has one copy and that an admitted version replaces.
 
-**Test.** `TestPartsOfAFileThatWasSavedOverKeepOutNoOthers`.
+**Test.** `TestPartsOfAFileThatWasSavedOverKeepOutNoOthers` and `TestPartsThatAMemberHasNoUseForLeaveItRoom`.
