@@ -183,3 +183,20 @@ func TestDatagramsAreDelayedAndSomeLost(t *testing.T) {
 		t.Errorf("the 60th to arrive was number %d", got[0])
 	}
 }
+
+func TestDatagramsReachAMachineThatIsGivenByName(t *testing.T) {
+	w := newWorld(t, plan.Link{})
+	_, port, err := net.SplitHostPort(w.sw.Locate(Desk))
+	w.must(err)
+	w.sw.Locate = func(Party) string { return net.JoinHostPort("localhost", port) }
+	from, err := w.host(0).ListenPacket("")
+	w.must(err)
+	to, err := w.host(1).ListenPacket("")
+	w.must(err)
+	_, err = from.WriteTo([]byte("ping"), to.LocalAddr())
+	w.must(err)
+	defer time.AfterFunc(time.Minute, func() { _ = to.Close() }).Stop()
+	if n, _, err := to.ReadFrom(make([]byte, 16)); n != len("ping") {
+		t.Errorf("%d bytes came: %v", n, err)
+	}
+}

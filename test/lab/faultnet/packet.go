@@ -40,6 +40,22 @@ func (s *Switch) ServePackets(socket *net.UDPConn) error {
 	return socket.SetReadBuffer(64 << 20) // the kernel grants what it may
 }
 
+// resolve looks up a process's address once. Its machine may be given by name.
+func (s *Switch) resolve(address string) (netip.AddrPort, error) {
+	if known, ok := s.resolved.Load(address); ok {
+		return known.(netip.AddrPort), nil
+	} else if address == "" {
+		return netip.AddrPort{}, errors.New("no process runs that party")
+	}
+	found, err := net.ResolveUDPAddr("udp", address)
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	to := netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port())
+	s.resolved.Store(address, to)
+	return to, nil
+}
+
 // A packetConn is a party's UDP socket, behind a link that acts on packets.
 type packetConn struct {
 	*wan.Socket
@@ -63,7 +79,7 @@ func (h *Host) sendPacket(data []byte, addr netip.AddrPort) {
 		return
 	}
 	peer, ok := ParseAddr(addr.String())
-	to, err := netip.ParseAddrPort(h.sw.Locate(peer))
+	to, err := h.sw.resolve(h.sw.Locate(peer))
 	if !ok || err != nil || h.frozen.Load() != nil || !h.passes(peer) || h.upPackets.queue() > longestQueue {
 		return
 	}

@@ -27,6 +27,7 @@ type Switch struct {
 
 	listeners sync.Map // Party to *listener
 	sockets   sync.Map // Party to packetConn
+	resolved  sync.Map // what Locate has returned, to netip.AddrPort
 	packets   *net.UDPConn
 }
 
