@@ -32,6 +32,8 @@ By reading:
 
 - The listed rooms do not show the book's bound of about 110,000 parcels. A thief that sends no marks can fill the room for parts. Only its depositor merges a parcel.
 - A removal does not discard what a trunk has queued for another keeper. Neither the simulator nor the model has offers, a keeper that lists no marks, or the loan of shared room.
+- No base is due for an edit that builds on a replaced difference, so a third device needs one more turn. A restart just after a quota has grown leaves a file in parts.
+- A user's quota of zero with the last possible date cannot be raised again, even once its admin is revoked.
 - The excuse `passedASlowSave` is wider than its rule.
 - A waking and each new flow mark the index as changed. Its snapshots are 18% of a mass return's CPU.
 - A hub's TLS takes a key of small order, for which anyone can sign. So a zero key must never stand for nobody. One such comparison was read, and is safe.
