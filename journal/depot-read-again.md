@@ -42,7 +42,7 @@ A model that had written none of it read the product's code between 9b1f5711 and
 
 ## The rest
 
-Another model read the code from 15696bd0 to c6bb6604, with a user's quota, progress, and the hub's end of QUIC. It found no loss, false verdict, broken eviction or deadlock. None of these findings was run.
+Another model read the code from 15696bd0 to 88abd2cf, with a user's quota, progress, and the hub's end of QUIC. It found no loss, false verdict, broken eviction or deadlock. None of these findings was run.
 
 | Found, and left | |
 |---|---|
@@ -70,3 +70,4 @@ Another model read the code from 15696bd0 to c6bb6604, with a user's quota, prog
 | Check 5 | Looser: a checkpoint that is sent at each sitting would pass. No version or content may be. |
 | The standby's model | Stricter on access. A promise is now waived only for a believed version that is not whole here once nobody is left to ask or fetch from, and that its user is told of. |
 | The load tests of `e2e/hubs`, the lab's and the benchmark's tests, eager hellos in the simulator | As strict. The benchmark now measures a hub's book ten minutes later, which gives a smaller figure. |
+| `TestADepotIsReachedByTCPWhileUDPFails` | Stricter: 12 minutes to return to QUIC, from 20. |
