@@ -65,6 +65,10 @@ func TestNoBaseIsSentForAnEditThatIsOnlyHistory(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-late", First: 8510003163, Seeds: 1})
 }
 
+func TestAnUnreadableHeaderUnderACheckpointIsNotSentWithoutEnd(t *testing.T) {
+	sweep(t, Sweep{First: 8600108292, Seeds: 1})
+}
+
 func TestARehearsalTakesACheckpointWhileACommitIsDue(t *testing.T) {
 	sweep(t, Sweep{First: 8200004231, Seeds: 1})
 }
