@@ -92,6 +92,7 @@ func TestSyncFailsWhileALeaversDepositIsNotHere(t *testing.T) {
 	// The hub hears of the departure from the server, which then has no leave to deposit anything.
 	server.Run("pause")
 	hub.Up()
+	server.Await("is on the hub", func(s api.Status) bool { return s.HubConnected })
 	desktop.Up()
 	desktop.Await("has found what is left", func(s api.Status) bool { return s.LeftBy(laptop.ID) == 1 })
 	server.Stop()
