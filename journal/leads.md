@@ -34,6 +34,8 @@ By reading:
 - A removal does not discard what a trunk has queued for another keeper. Neither the simulator nor the model has offers, a keeper that lists no marks, or the loan of shared room.
 - No base is due for an edit that builds on a replaced difference, so a third device needs one more turn. A restart just after a quota has grown leaves a file in parts.
 - A user's quota of zero with the last possible date cannot be raised again, even once its admin is revoked.
+- A file with one copy goes in no parts while the header of another device's save over it is here. If that device stays away, a third gets neither by turns.
+- On a third of a core, `TestSmokeWithRaces` had not settled after its minute, and its audit then reported lost writes. That is put down to the unfinished run, and not proved. On half a core, logs differed for over a minute in `TestAllDormantDevicesReturnAtOnce`.
 - The excuse `passedASlowSave` is wider than its rule.
 - A waking and each new flow mark the index as changed. Its snapshots are 18% of a mass return's CPU.
 - A hub's TLS takes a key of small order, for which anyone can sign. So a zero key must never stand for nobody. One such comparison was read, and is safe.
@@ -49,6 +51,7 @@ By reading:
 - The stand-in's search for groups is not cut into steps.
 - `service install` has met only a script in place of `systemctl`.
 - By reading, a last contact can be dated up to 8.5 s late, which `admin locks` takes for running.
+- The runs across machines in `docs/performance.md` may have had no UDP.
 - The lab can stop a dormant device before it has a crashed member's deposits, and then [fails its check](where-the-time-goes.md#one-check-failed).
 
 ## Left open by the fixes to 0.3.0

@@ -7,6 +7,8 @@ It collapsed at 1,600 devices a core, and one machine of 32 cores has not played
 
 ## The first table
 
+This run had no UDP, [by a fault of the lab's](#after-the-trunks-and-quic), and its TCP met no loss.
+
 This is **a tenth of the target, not the whole**, which cost 690 core-hours and did not settle when it was [last played](three-regions.md). It is one run, at a9b2c7ad: 12,000 circles and 38,027 devices, with
 six machines of 8 cores for the devices, seven of 2 cores and one of 4 for the hubs. They are virtual AMD EPYC machines, whose traffic passes through a tunnel on their own cores.
 
@@ -61,4 +63,41 @@ That is not mended, and the run was not repeated.
 ## After the trunks and QUIC
 
 Keepers now share four connections, and devices reach depots by QUIC. The first saves a hub CPU and the second costs it some. Do hubs still fill first, and has the tail after a fault shrunk?
-Only the same run on the same machines can say.
+Only the same run on machines of the same sizes can say. It is still a tenth of the target.
+
+It was run twice, since a hub's profile of the first had no QUIC in it. **The lab dropped every datagram if `--hosts` had names and not addresses,** as the manual's example does, and said nothing.
+So the first table above had no UDP either, and earlier runs across machines may not have had. That is mended. The accident gives a comparison of the two transports, in one run each, on different machines.
+In both, TCP meets loss and slow start, which it did not in the first table.
+
+| Half; 90%; 99%; last | Limit | No UDP, at beb51c84 | With UDP, at 5b11c907 |
+|---|---|---|---|
+| Save to deposited | 31 ms; 60; 96 | 115 ms; 1.2 s; 14 s; 19 never | 104 ms; 6.9 s; 51 s; 137 never |
+| Save to synced, with a member in reach | 55 ms; 82; 209 | 70 ms; 257 ms; 2.4 s; 11 s | 67 ms; 216 ms; 5.9 s; 29 s |
+| Sitting down, to the file being there | About 0.1 s | 1.0 s; 4.9 s; 283 over 10 s | 0.63 s; 2,932 over 10 s |
+| Eviction to seen, by members in reach | About 0.3 s | none in reach; 0.52 s; 0.95 s; 1.2 s | none; 0.71 s; 1.4 s; 2.7 s |
+| Eviction to rewrapped | About 0.3 s | 6.1 s; 18 s; 27 s; 30 s | 7.5 s; 23 s; 36 s; 48 s |
+| A killed hub's device has another | The same | 6.9 s; 11 s; 13 s; 18 s | 16 s; 30 s; 37 s; 51 s |
+| Setup; settling, after 480 s of load | | 300 s; 214 s | 308 s; 323 s |
+| **Saves that were there** | 94.2% | **93.0%** | **82.2%** |
+| Lost laptops that took work | 0 | 8.9% | 13.5% |
+| The six checks | | All pass | All pass |
+
+| Percent of cores, with no UDP; with it | Computing | In the kernel | Waiting for the disk | Taken by the host | Idle | Sent, Mbit/s |
+|---|---|---|---|---|---|---|
+| Devices, before the first fault | 13; 16 | 15; 17 | 1; 1 | 5; 4 | 67; 62 | 32; 39 |
+| Devices, the whole load | 18; 25 | 17; 21 | 1; 1 | 5; 4 | 58; 49 | 47; 68 |
+| Devices, settling | 37; 45 | 31; 33 | 6; 5 | 6; 4 | 20; 12 | 126; 123 |
+| Hubs of 2 cores, before the first fault | 15; 21 | 30; 32 | 2; 2 | 5; 3 | 48; 43 | 34; 39 |
+| The same, the whole load | 21; 27 | 33; 36 | 2; 2 | 8; 8 | 36; 28 | 58; 60 |
+| The same, settling | 26; 29 | 41; 41 | 1; 1 | 11; 12 | 21; 16 | 48; 45 |
+
+- **QUIC is better until a fault, and far worse after one.** Before the first, the p99 of a synced save was 0.2 to 0.4 s in most periods of 10 s, against 0.6 to 2.3 s with no UDP. But 12 points of saves were not there, against 1.2.
+- **The surviving hubs were full.** While one region's three were down, the four others of 2 cores were 4 to 8% idle, and devices took 16 s to find one. The devices' machines were 45% idle then.
+  That this is what cost the 12 points is likely, and not traced: the report lists only 20 of the misses. Five of the eight hubs' machines also dropped 10,000 to 99,000 datagrams for want of buffer.
+- **What fills them,** by one hub's profile over the load: system calls 20%, allocation 12%, QUIC's connections 11% and their sending 5%, the lab's delay lines 12%, TLS handshakes 7%. Serving members' depots is only 7%.
+  So connections cost more than deposits do. A device holds a TCP connection to its hub and a QUIC one to its depot, and makes both anew when it moves.
+- **The trunks did what they were for.** With no UDP the hubs were 54% busy, against 61% in the first table, and the most files open on a machine fell from 19,169 to 14,383.
+- **The last were last for a slower machine.** In the second run one of the six was 56% busy in the load and 87% in settling, against 42 to 46% and 75 to 81%.
+
+So the next step is to make a move cheaper for a hub that is full: one connection for a device, or no QUIC handshake while the hub's budget is short. It now refuses them only while TCP handshakes queue.
+Until then a hub needs more CPU to spare than these had, or no UDP.
