@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lockbox/internal/front/api"
+	"lockbox/internal/front/mount"
 	"lockbox/test/proctest"
 )
 
@@ -40,13 +41,21 @@ func TestAKillKeepsWhatANewOrRewrittenFileHadBesideItsName(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			a, _ := pair(t, "python3")
 			a.Put("f", "old")
-			const write = `import os, sys; os.write(3, b"half"); print("done", flush=True); sys.stdin.read()`
-			a.start(`exec python3 -c "$1" 3> "$2"`, write, name).await("done")
+			const write = `import os, sys; print("ready", flush=True); input()
+os.write(os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_TRUNC), b"half"); print("done", flush=True); sys.stdin.read()`
+			writer := a.start(`exec python3 -c "$1" "$2"`, write, name)
+			writer.await("ready")
+			began := time.Now()
+			fmt.Fprintln(writer.in)
+			writer.await("done")
 			a.kill()
+			mayHaveItsName := name == "new" && time.Since(began) >= mount.KeepAfter
 			a.up()
 			a.awaitDrafts(0)
 			a.expectFiles(".", "old", "half")
-			a.sh(`grep half "$1 (unfinished"*`, name)
+			if got, _ := os.ReadFile(a.path(name)); !mayHaveItsName || string(got) != "half" {
+				a.sh(`grep half "$1 (unfinished"*`, name)
+			}
 		})
 	}
 }

@@ -1,0 +1,3 @@
+package mount
+
+const KeepAfter = keepAfter
