@@ -47,7 +47,11 @@ func (l *Log) Add(d *Draft, keys ...ed25519.PrivateKey) (*Log, error) {
 
 // Join drafts a record for the newcomer, the sponsor and the owner key to sign.
 func (l *Log) Join(id DeviceID, name string, kem []byte, sponsor DeviceID, owner org.Key) (*Draft, error) {
-	if err := l.RoomFor(id); err != nil {
+	taken := len(l.members)
+	if !l.Serves(sponsor) { // A standby keeps a place for the device that it admits.
+		taken += len(l.Standbys())
+	}
+	if err := l.room(id, taken); err != nil {
 		return nil, err
 	}
 	return l.draft(Body{Kind: Join, Subject: id, Name: name, KEM: kem, Member: sponsor, Owner: owner})
@@ -55,9 +59,11 @@ func (l *Log) Join(id DeviceID, name string, kem []byte, sponsor DeviceID, owner
 
 // RoomFor says why a device may not join, if it may not. A sponsor that went past
 // these limits would sign records that other members decline as a flood.
-func (l *Log) RoomFor(id DeviceID) error {
+func (l *Log) RoomFor(id DeviceID) error { return l.room(id, len(l.members)+len(l.Standbys())) }
+
+func (l *Log) room(id DeviceID, taken int) error {
 	switch {
-	case len(l.members) >= MaxMembers && !l.Live(id):
+	case taken >= MaxMembers && !l.Live(id):
 		return ErrFull
 	case l.Len() >= MaxSponsored && l.graph().whole().standingRecords() >= MaxSponsored:
 		return ErrLogFull
@@ -100,7 +106,7 @@ func (l *Log) ForgottenPhrase(next org.Key, member DeviceID) (*Draft, error) {
 // draft puts a body on the log's heads, unless the log would refuse it there.
 func (l *Log) draft(b Body) (*Draft, error) {
 	switch {
-	case l.Len() == 0 || b.hasMember() && !l.Live(b.Member):
+	case l.Len() == 0 || b.hasMember() && !l.Live(b.Member) && (b.Kind != Join || !l.Serves(b.Member)):
 		return nil, ErrNotMember
 	case b.hasOwner() && !l.IsOwner(b.Owner):
 		return nil, ErrWrongPhrase

@@ -9,6 +9,7 @@
 //   - A grant is void if a concurrent evict or phrase record revokes the
 //     member or owner key that signed it, or if that key stood on void grants only.
 //   - A key is live if a grant of it is not void and follows all its revocations.
+//   - A live device key is a member, unless all its grants say that it is a standby.
 //
 // The package does no I/O. docs/formats/log.md specifies the bytes.
 package circle

@@ -114,9 +114,11 @@ func (f *fold) describe(id DeviceID) Device {
 			grants = f.grants[device(id)]
 			state, reason = f.whyRemoved(id, f.latest(grants))
 		}
+	} else if f.isStandby(id) {
+		state = Standby
 	}
 	n := f.nodes[f.latest(grants)]
-	return Device{ID: id, Name: n.Name, KEM: n.KEM, State: state, Sponsor: n.Member, Reason: reason}
+	return Device{ID: id, Name: n.Name, KEM: n.KEM, State: state, Sponsor: n.Member, Reason: reason, Standby: f.isStandby(id)}
 }
 
 func (f *fold) whyRemoved(id DeviceID, grant int) (State, string) {
@@ -165,6 +167,11 @@ func (g *graph) log() *Log {
 		}
 	}
 	slices.SortFunc(l.devices, func(a, b Device) int { return Compare(a.ID, b.ID) })
+	for _, d := range l.Standbys() {
+		if f.serves(d.ID) {
+			l.serving = append(l.serving, d.ID)
+		}
+	}
 	l.summarise()
 	return l
 }

@@ -24,7 +24,7 @@ func (l *Log) Hear(peer DeviceID, records [][]byte) (*Log, error) {
 		return l, err
 	}
 	take := g.prefix(len(g.nodes))
-	if g.within(take).standing(device(peer)) == nil {
+	if !g.within(take).isMember(peer) {
 		if !l.Live(peer) {
 			return l, err
 		}
@@ -179,10 +179,10 @@ func (l *Log) kindsSince(heads []RecordID, kinds ...Kind) (records []*Record) {
 
 // Tell is Since for a peer that may not be a member. A removed or held device
 // gets the records that put it out, with the past it needs to check them. A
-// stranger gets nothing.
+// stranger or a standby gets nothing.
 func (l *Log) Tell(peer DeviceID, heads []RecordID) [][]byte {
 	d, known := l.Device(peer)
-	if !known {
+	if !known || d.Standby {
 		return nil
 	}
 	if d.State == Member {
@@ -199,7 +199,7 @@ func (l *Log) Rebut(peer DeviceID, heads []RecordID, declined [][]byte) [][]byte
 		return nil
 	}
 	g, _ := l.union(declined, (*Record).verify) // invalid records prove nothing
-	if g == nil || g.whole().standing(device(peer)) != nil {
+	if g == nil || g.whole().standing(device(peer)) != nil || g.whole().isStandby(peer) {
 		return nil
 	}
 	return g.whole().dismissal(peer, heads)

@@ -10,10 +10,14 @@ import (
 // Date returns the time that the record's writer claims, or the zero time if it
 // gave none that can be shown.
 func (b *Body) Date() time.Time {
-	if b.Time <= 0 || b.Time >= 1<<36 {
+	seconds := b.Time
+	if b.ForStandby() {
+		seconds = -seconds
+	}
+	if seconds <= 0 || seconds >= 1<<36 {
 		return time.Time{}
 	}
-	return time.Unix(b.Time, 0).UTC()
+	return time.Unix(seconds, 0).UTC()
 }
 
 // Joined returns the Date of the record that admitted a device.

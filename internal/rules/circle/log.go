@@ -16,14 +16,15 @@ const (
 	Member State = 1 + iota
 	Left
 	Evicted
-	Held // its join is void; a new invite admits it
+	Held    // its join is void; a new invite admits it
+	Standby // a live key that runs nowhere, and is no member
 )
 
 func (s State) String() string {
-	if s < Member || s > Held {
+	if s < Member || s > Standby {
 		return "unknown"
 	}
-	return [...]string{"member", "left", "evicted", "held"}[s-Member]
+	return [...]string{"member", "left", "evicted", "held", "standby"}[s-Member]
 }
 
 // Device is what the log says of one device.
@@ -34,6 +35,7 @@ type Device struct {
 	State   State
 	Sponsor DeviceID // zero for the founder
 	Reason  string   // why it is not a member
+	Standby bool     // it is a standby's key, in whatever State
 }
 
 // A Log is a set of valid records, closed under ancestry. It is immutable and
@@ -44,6 +46,7 @@ type Log struct {
 	heads      []RecordID
 	devices    []Device
 	members    []Device
+	serving    []DeviceID
 	owners     []org.Key
 	epoch      Epoch
 	recipients [32]byte
@@ -131,7 +134,7 @@ func (l *Log) Has(id RecordID) bool {
 // Members returns the live devices, sorted by ID.
 func (l *Log) Members() []Device { return slices.Clip(l.members) }
 
-// Devices returns every device that the log knows, sorted by ID.
+// Devices returns every device and standby that the log knows, sorted by ID.
 func (l *Log) Devices() []Device { return slices.Clip(l.devices) }
 
 // Device looks up a device in any state.

@@ -48,7 +48,7 @@ type Body struct {
 	Kind    Kind
 	Circle  ID         // zero in a found record, whose hash it is
 	Parents []RecordID // ascending
-	Time    int64      // Unix seconds as the writer claims them, for display only; may be 0
+	Time    int64      // Unix seconds as the writer claims them, or 0; negated in a standby's join
 	Subject DeviceID   // the device, or in a phrase record the new owner key
 	Member  DeviceID   // the member who signs: a join's sponsor
 	Owner   org.Key    // the owner key that signs

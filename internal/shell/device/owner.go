@@ -153,7 +153,7 @@ func (o *Owner) Invite(phrase string) (string, error) {
 
 // sign dates a draft and signs it. by is nil if it needs no owner.
 func (o *Owner) sign(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
-	draft.Time = o.d.home.Now().Unix()
+	draft.Stamp(o.d.home.Now())
 	if err := draft.Sign(member); err != nil || by == nil {
 		return err
 	}

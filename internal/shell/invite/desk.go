@@ -162,7 +162,7 @@ func (d *Desk) draft(h hello, bound []byte, peer circle.DeviceID) (*invite, *cir
 		if err != nil {
 			return nil, nil, err
 		}
-		draft.Time = d.Now().Unix()
+		draft.Stamp(d.Now())
 		return v, draft, nil
 	}
 	return nil, nil, ErrUnknown

@@ -97,7 +97,7 @@ func (n Newcomer) sign(o offer, code Code) (consent, error) {
 		return consent{}, nil
 	}
 	d, err := circle.ParseDraft(o.draft())
-	if err != nil || d.Kind != circle.Join || !code.For(d.Circle) || !code.from(d.Member) ||
+	if err != nil || d.Kind != circle.Join || d.ForStandby() || !code.For(d.Circle) || !code.from(d.Member) ||
 		d.Subject != circle.IDOf(n.Key) || d.Name != n.Name || !bytes.Equal(d.KEM, n.KEM) {
 		return consent{}, errors.New("the inviting device offered a record that is not this device's join")
 	}

@@ -178,7 +178,7 @@ func (w *accessWorld) rescue(s step) {
 	}
 	standby := nth(released, s.a)
 	if standby == nil {
-		promised := func(k *key) bool { return w.accepted.Live(k.id()) && k.phrase == w.phrase }
+		promised := func(k *key) bool { return live(w.accepted, k) && k.phrase == w.phrase }
 		if slices.ContainsFunc(w.standbys(two[0].log), promised) && !w.suspended && !w.revokedByThief {
 			w.fail("5", "a rescue is refused")
 		}

@@ -59,8 +59,8 @@ func signed(l *circle.Log, d *circle.Draft, err error, signers ...*key) *circle.
 
 func joined(l *circle.Log, k, sponsor, phrase *key) *circle.Log {
 	d, err := l.Join(k.id(), k.name, kem, sponsor.id(), phrase.public())
-	if err == nil && k.phrase != nil {
-		d.Time = -1
+	if k.phrase != nil {
+		d, err = l.JoinStandby(k.id(), kem, sponsor.id(), phrase.public())
 	}
 	return signed(l, d, err, k, sponsor, phrase)
 }
@@ -68,11 +68,6 @@ func joined(l *circle.Log, k, sponsor, phrase *key) *circle.Log {
 func evicted(l *circle.Log, k, by, phrase *key) *circle.Log {
 	d, err := l.Evict(k.id(), by.id(), phrase.public())
 	return signed(l, d, err, by, phrase)
-}
-
-func left(l *circle.Log, k *key) *circle.Log {
-	d, err := l.Leave(k.id())
-	return signed(l, d, err, k)
 }
 
 func rephrased(l *circle.Log, next, by, old *key) *circle.Log {
@@ -87,6 +82,9 @@ func state(l *circle.Log, k *key) circle.State {
 	return d.State
 }
 
+// live reports whether a key can sign a valid record.
+func live(l *circle.Log, k *key) bool { return l.Live(k.id()) || state(l, k) == circle.Standby }
+
 func removed(l *circle.Log, k *key) bool {
 	return state(l, k) == circle.Evicted || state(l, k) == circle.Left
 }
@@ -94,7 +92,7 @@ func removed(l *circle.Log, k *key) bool {
 // evictable has the keys that are live or have left. A leave voids nothing, so a thief may have signed it to be overlooked.
 func (w *accessWorld) evictable(l *circle.Log) []*key {
 	return those(w.keys, func(k *key) bool {
-		return l.Live(k.id()) || state(l, k) == circle.Left && w.broken != "who-has-left-is-not-evicted"
+		return live(l, k) || state(l, k) == circle.Left && w.broken != "who-has-left-is-not-evicted"
 	})
 }
 
@@ -143,7 +141,7 @@ func (w *accessWorld) newStandby(phrase *key) *key {
 }
 
 func (w *accessWorld) members(l *circle.Log) []*key {
-	return those(w.keys, func(k *key) bool { return k.phrase == nil && l.Live(k.id()) })
+	return those(w.keys, func(k *key) bool { return l.Live(k.id()) })
 }
 
 // lost reports whether a key goes when the stolen devices are reported, with the true times.
@@ -153,11 +151,11 @@ func (w *accessWorld) lost(k *key) bool {
 
 // served returns the standbys for which a member with some log deposits inventories.
 func (w *accessWorld) served(l *circle.Log) []*key {
-	return those(w.standbys(l), func(k *key) bool { return l.IsOwner(k.phrase.public()) || w.broken == "a-standby-outlives-its-phrase" })
+	return those(w.standbys(l), func(k *key) bool { return l.Serves(k.id()) || w.broken == "a-standby-outlives-its-phrase" })
 }
 
 func (w *accessWorld) standbys(l *circle.Log) []*key {
-	return those(w.keys, func(k *key) bool { return k.phrase != nil && l.Live(k.id()) })
+	return those(w.keys, func(k *key) bool { return state(l, k) == circle.Standby })
 }
 
 // two returns the keepers that are left while one is down.
@@ -177,12 +175,12 @@ func (w *accessWorld) gossip(a, b *keeper) {
 	b.suspended = a.suspended
 }
 
-// offer gives some keepers a device's log, and reports whether they have all taken all of it. A standby is no peer.
+// offer gives some keepers a device's log, and reports whether they have all taken all of it.
 func (w *accessWorld) offer(from *key, l *circle.Log, to ...*keeper) (all bool) {
-	all = from.phrase == nil
-	for i := 0; i < len(to) && from.phrase == nil; i++ {
-		heard, _ := to[i].log.Hear(from.id(), l.Since(to[i].log.Heads())) // It takes what it may.
-		w.take(to[i], heard)
+	all = true
+	for _, k := range to {
+		heard, _ := k.log.Hear(from.id(), l.Since(k.log.Heads())) // It takes what it may.
+		w.take(k, heard)
 		all = all && union(heard, l).Len() == heard.Len()
 	}
 	if all && len(to) > 1 && !from.thiefs {
@@ -200,7 +198,7 @@ func (w *accessWorld) gives(k, other *keeper, standby, machine *key, withPhrase 
 		other = k
 	}
 	switch l := union(k.log, other.log); {
-	case k.ended, !l.Live(standby.id()), !l.IsOwner(standby.phrase.public()):
+	case k.ended, !l.Serves(standby.id()):
 		return false
 	case (k.suspended || other.suspended) && w.broken != "suspension-is-ignored":
 		return false

@@ -56,30 +56,32 @@ func (w *accessWorld) thiefDoes(s step) {
 // forge signs a record on any log that he has seen, and offers it to one keeper with each key that he has.
 func (w *accessWorld) forge(s step) {
 	l := nth(slices.Concat(w.logs, []*circle.Log{w.keepers[0].log, w.keepers[1].log, w.keepers[2].log}), s.a)
-	by := nth(those(w.keys, func(k *key) bool { return k.thiefs && l.Live(k.id()) }), s.b/3)
+	by := nth(those(w.keys, func(k *key) bool { return k.thiefs && live(l, k) }), s.b/3)
 	phrase := nth(those(w.phrases, func(k *key) bool { return k.thiefs && l.IsOwner(k.public()) }), s.b/3)
 	switch kind := s.c % 8; {
 	case by == nil:
 		return
 	case phrase == nil || kind == 0:
-		l = left(l, by)
+		l = forged(l, circle.Body{Kind: circle.Leave, Subject: by.id()}, by)
 		w.tell("the thief has %s leave", by.name)
 	case kind == 1:
 		target := nth(slices.Concat(w.members(l), w.standbys(l)), s.c/8)
-		l, w.revokedByThief = evicted(l, target, by, phrase), true
+		l, w.revokedByThief = forged(l, circle.Body{Kind: circle.Evict, Subject: target.id(), Member: by.id(), Owner: phrase.public()}, by, phrase), true
 		w.tell("the thief evicts %s", target.name)
 	case kind == 2:
 		next := w.newKey("phrase")
-		l, next.thiefs, w.phrases = rephrased(l, next, by, phrase), true, append(w.phrases, next)
+		l = forged(l, circle.Body{Kind: circle.Phrase, Subject: next.id(), Member: by.id(), Owner: phrase.public()}, next, by, phrase)
+		next.thiefs, w.phrases = true, append(w.phrases, next)
 		w.revokedByThief = true
 		w.tell("the thief changes the phrase")
 	default:
 		k := w.newDevice("thief")
+		join := circle.Body{Kind: circle.Join, Subject: k.id(), Member: by.id(), Owner: phrase.public(), Name: k.name, KEM: kem}
 		if k.thiefs = true; kind < 6 && by.phrase == nil {
-			k.name, k.phrase = "the standby of "+k.name, phrase
+			k.name, k.phrase, join.Time = "the standby of "+k.name, phrase, -1
 		}
 		k.sinceLoss = by.sinceLoss || slices.Contains(w.stolen, by)
-		l = joined(l, k, by, phrase)
+		l = forged(l, join, k, by, phrase)
 		w.tell("the thief has %s admit %s", by.name, k.name)
 	}
 	w.logs = append(w.logs, l)
@@ -88,6 +90,12 @@ func (w *accessWorld) forge(s step) {
 			w.offer(k, l, w.keepers[s.b%3])
 		}
 	}
+}
+
+// forged adds a record that is valid, though the product might not draft it.
+func forged(l *circle.Log, b circle.Body, signers ...*key) *circle.Log {
+	b.Circle, b.Parents = l.ID(), l.Heads()
+	return signed(l, &circle.Draft{Body: b}, nil, signers...)
 }
 
 // stranger is a machine of his that nobody has approved.

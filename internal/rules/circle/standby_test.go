@@ -1,0 +1,131 @@
+package circle
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"lockbox/internal/base/must"
+)
+
+func withStandby(l *Log, name, sponsor, phrase string) *Log {
+	d := must.Get(l.JoinStandby(id(name), testKEM, id(sponsor), pub(phrase)))
+	d.Stamp(time.Unix(100, 0))
+	return must.Get(l.Add(d, key(name), key(sponsor), key(phrase)))
+}
+
+func withDevice(l *Log, name, sponsor string, at int64) *Log {
+	d := must.Get(l.Join(id(name), name, testKEM, id(sponsor), pub("phrase1")))
+	d.Stamp(time.Unix(at, 0))
+	return must.Get(l.Add(d, key(name), key(sponsor), key("phrase1")))
+}
+
+func without(l *Log, name string) *Log {
+	return must.Get(l.Add(must.Get(l.AdminEvict(id(name), admins["admin"])), key("admin")))
+}
+
+func TestAStandbyIsNoMemberOrRecipient(t *testing.T) {
+	before := baseHistory().log()
+	l := withStandby(before, "S", "A", "phrase1")
+	s, _ := l.Device(id("S"))
+	if s.State != Standby || !s.Standby || l.Live(s.ID) || !l.Serves(s.ID) || len(l.Standbys()) != 1 || l.Joined(s.ID).Unix() != 100 {
+		t.Errorf("the standby is %v, joined %v", s.State, l.Joined(s.ID))
+	}
+	if memberNames(l) != memberNames(before) || l.RecipientDigest() != before.RecipientDigest() || len(l.Machines()) != len(before.Devices()) {
+		t.Errorf("the members are %s", memberNames(l))
+	}
+	l = without(l, "S")
+	if s, _ := l.Device(id("S")); s.State != Evicted || !s.Standby || l.Serves(s.ID) || l.Standbys() != nil {
+		t.Errorf("after its eviction it is %v", s.State)
+	}
+}
+
+func TestAStandbyAdmitsADeviceAndSignsNothingElse(t *testing.T) {
+	l := withStandby(baseHistory().log(), "S", "A", "phrase1")
+	for _, name := range []string{"A", "B", "C", "L"} {
+		l = without(l, name)
+	}
+	if l = withDevice(l, "N", "S", 200); memberNames(l) != "N" {
+		t.Fatalf("the members are %q", memberNames(l))
+	}
+	_, evict := l.Evict(id("N"), id("S"), pub("phrase1"))
+	_, phrase := l.Phrase(pub("phrase2"), id("S"), pub("phrase1"))
+	_, leave := l.Leave(id("S"))
+	_, another := l.JoinStandby(id("T"), testKEM, id("S"), pub("phrase1"))
+	for i, err := range []error{evict, phrase, leave, another} {
+		if !errors.Is(err, ErrNotMember) {
+			t.Errorf("draft %d: %v", i, err)
+		}
+	}
+}
+
+func TestAStandbyServesOnlyUnderItsPhrase(t *testing.T) {
+	l := withStandby(baseHistory().log(), "S", "A", "phrase1")
+	l = must.Get(l.Add(must.Get(l.Phrase(pub("phrase2"), id("A"), pub("phrase1"))), key("phrase2"), key("A"), key("phrase1")))
+	if l.Serves(id("S")) || l.Serving() != nil || len(l.Standbys()) != 1 {
+		t.Errorf("%d standbys serve, of %d", len(l.Serving()), len(l.Standbys()))
+	}
+	if _, err := l.Join(id("N"), "N", testKEM, id("S"), pub("phrase2")); !errors.Is(err, ErrNotMember) {
+		t.Errorf("it sponsors a join: %v", err)
+	}
+}
+
+func TestNoClockOrSecondJoinHidesADevice(t *testing.T) {
+	l := withDevice(withStandby(baseHistory().log(), "L", "A", "phrase1"), "N", "A", -5)
+	if !l.Live(id("L")) || !l.Live(id("N")) || l.Standbys() != nil {
+		t.Errorf("the members are %q", memberNames(l))
+	}
+	if l = must.Get(NewAt(-5, key("A"), "A", testKEM, key("phrase1"), nil)); !l.Live(id("A")) {
+		t.Error("a founder with a bad clock is no member")
+	}
+}
+
+func TestAStandbyIsAStrangerToGossip(t *testing.T) {
+	base := baseHistory().log()
+	l := withStandby(base, "S", "A", "phrase1")
+	more := withDevice(l, "N", "S", 200)
+	for _, ours := range []*Log{base, l} {
+		if heard, _ := ours.Hear(id("S"), more.Since(nil)); heard != ours {
+			t.Error("a standby was heard")
+		}
+		if ours.Rebut(id("S"), nil, without(l, "S").Since(nil)) != nil {
+			t.Error("a standby was answered")
+		}
+	}
+	if l.Tell(id("S"), nil) != nil || without(l, "S").Tell(id("S"), nil) != nil {
+		t.Error("a standby was told of the log")
+	}
+	if heard, err := base.Hear(id("N"), more.Since(nil)); err != nil || !heard.Live(id("N")) {
+		t.Errorf("the device that it admitted was not heard: %v", err)
+	}
+}
+
+func TestAFullCircleCanBeRescued(t *testing.T) {
+	l := withStandby(baseHistory().log(), "S", "A", "phrase1")
+	for i := 0; l.RoomFor(id("N")) == nil; i++ {
+		l = withDevice(l, string(rune('a'+i)), "A", 1)
+	}
+	if len(l.Members()) != MaxMembers-1 {
+		t.Fatalf("full at %d members", len(l.Members()))
+	}
+	l = withDevice(l, "N", "S", 200)
+	if _, err := l.Join(id("O"), "O", testKEM, id("S"), pub("phrase1")); !errors.Is(err, ErrFull) {
+		t.Errorf("a second rescue: %v", err)
+	}
+}
+
+func TestAdmittedSinceFollowsEachKey(t *testing.T) {
+	l := withDevice(baseHistory().log(), "early", "L", 10)
+	l = withStandby(withDevice(withDevice(l, "gone", "L", 60), "hop", "L", 60), "S", "hop", "phrase1")
+	l = withDevice(withDevice(withDevice(l, "backdated", "S", 1), "child", "gone", 1), "honest", "early", 70)
+	l = without(must.Get(l.Add(must.Get(l.Leave(id("hop"))), key("hop"))), "gone")
+	var names []string
+	for _, d := range l.AdmittedSince(id("L"), func(join *Record) bool { return join.Date().Unix() >= 50 }) {
+		names = append(names, d.Name)
+	}
+	slices.Sort(names)
+	if want := []string{"backdated", "child", "hop", StandbyName}; !slices.Equal(names, want) {
+		t.Errorf("got %q, want %q", names, want)
+	}
+}
