@@ -10,6 +10,7 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/link"
@@ -114,8 +115,16 @@ func (a *Admin) Close() error {
 // Name returns the admin's name.
 func (a *Admin) Name() string { return a.self.cert.Name }
 
+// Role returns the admin's role.
+func (a *Admin) Role() org.Role { return a.self.cert.Role }
+
 // May says why this admin lacks a role's rights, or returns nil.
 func (a *Admin) May(role org.Role) error { return cmp.Or(a.Superseded(), a.self.may(role)) }
+
+// Revoked reports whether a hub list that this home has seen revokes its admin.
+func (a *Admin) Revoked() bool {
+	return slices.Contains(a.lists.Hubs().RevokedAdmins(), a.self.cert.Key)
+}
 
 // Superseded fails if this is the root key's home, and its admin has been revoked, which only a rotation does.
 func (a *Admin) Superseded() error {

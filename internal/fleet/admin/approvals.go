@@ -60,6 +60,7 @@ type Approval struct {
 	AnsweredBy string    `json:"answered_by,omitempty"`
 	// Unconfirmed says that it is refused, but that too few hubs answer to show that nobody can approve it.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
+	Withdrawn   bool   `json:"withdrawn,omitempty"`   // refused by its own author
 	ApprovedBy  string `json:"approved_by,omitempty"` // if it is Crossed, when AnsweredBy is who refused
 
 	notice  *org.Notice
@@ -84,6 +85,14 @@ func (s Subject) is(other Subject) bool {
 }
 
 func (a Approval) refused() bool { return a.State == Declined || a.State == Crossed }
+
+// StateLabel is the state, for people.
+func (a Approval) StateLabel() string {
+	if a.State == Declined && a.Withdrawn {
+		return "withdrawn"
+	}
+	return a.State
+}
 
 // Summary says what is asked, in a few words.
 func (a Approval) Summary() string {
@@ -155,7 +164,7 @@ func approvalOf(r register.Request) Approval {
 	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers, revoked: r.Revoked}
 	if a.Rows = subjectsOf(n); r.Answer != nil {
 		if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
-			a.State = Declined
+			a.State, a.Withdrawn = Declined, r.Answer.Admin.Key == n.Admin.Key
 		}
 	} else if r.Revoked {
 		a.State = Void
@@ -214,6 +223,9 @@ func (ap *Approvals) Find(ctx context.Context, id string, answer org.NoticeKind)
 	}
 	return a, ap.MayAnswer(a, answer)
 }
+
+// IsOwn reports whether this admin made a request.
+func (ap *Approvals) IsOwn(a Approval) bool { return a.notice.Admin.Key == ap.self.cert.Key }
 
 // MayAnswer says why this admin cannot give a request some answer, or returns nil.
 func (ap *Approvals) MayAnswer(a Approval, answer org.NoticeKind) error {
@@ -278,11 +290,16 @@ func (ap *Approvals) Answer(ctx context.Context, a Approval, answer org.NoticeKi
 // findAmongEnough is Find, but allows no approval while the absent hubs could have confirmed a refusal.
 func (ap *Approvals) findAmongEnough(ctx context.Context, id string, answer org.NoticeKind) (Approval, error) {
 	a, err := ap.Find(ctx, id, answer)
-	if err == nil && answer == org.Approved && compareWithHalf(ap.lists.Hubs(), a.partial) < 0 {
+	if err == nil && answer == org.Approved && ap.TooFewHubs(a) {
 		err = fmt.Errorf("nothing was carried out, since that request may have been refused at the absent hubs. "+
 			"Approve it when half of them answer, or evict by name what cannot wait: %w", a.partial)
 	}
 	return a, err
+}
+
+// TooFewHubs reports whether a request was read from fewer hubs than its approval needs.
+func (ap *Approvals) TooFewHubs(a Approval) bool {
+	return compareWithHalf(ap.lists.Hubs(), a.partial) < 0
 }
 
 // reserve comes before some removals are signed, since whatever is in the ledger will be delivered.

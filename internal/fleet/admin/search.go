@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"lockbox/internal/base/text"
+	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -50,4 +51,20 @@ func (fl *Fleet) Search(ctx context.Context, typed string, limit int) ([]User, e
 		partial = fl.logs.askUnheard(ctx, partial)
 	}
 	return users[:min(len(users), limit)], partial.Err()
+}
+
+// Expected returns up to limit of the people whom Search would find if they had a device, by the enrolments that this home has heard of.
+func (st *Staff) Expected(typed string, found []User, limit int) (users []string) {
+	query, seen := text.NewQuery(typed), map[string]bool{}
+	for _, u := range found {
+		seen[dossier.Fold(u.Name)] = true
+	}
+	st.self.register.EntriesWhere("", func(e register.Entry) bool {
+		if len(users) < limit && e.Ending == nil && query.Rank(text.Key(e.Name)) != text.NoMatch && !seen[dossier.Fold(e.Name)] {
+			users, seen[dossier.Fold(e.Name)] = append(users, e.Name), true
+		}
+		return false
+	})
+	slices.Sort(users)
+	return users
 }

@@ -201,6 +201,8 @@ type Entry struct {
 	// pinned directory is local once all its files are.
 	Local  bool `json:"local"`
 	Pinned bool `json:"pinned"`
+	// PinnedAbove says that its directory is pinned, so that it cannot be unpinned by itself.
+	PinnedAbove bool `json:"pinned_above,omitempty"`
 	// Ignored says that it stays on this device.
 	Ignored bool `json:"ignored"`
 	// Device names the version's author.

@@ -36,7 +36,7 @@ func describe(e files.Entry, where files.Presence, log *circle.Log) Entry {
 	entry := Entry{
 		Path: e.Path, Type: kindNames[e.Kind], Size: e.Size(), Copies: where.Copies, ConflictOf: e.ConflictOf,
 		Mode: e.Mode, MTime: time.Unix(0, e.MTime).UTC(), Target: e.Target(), Version: e.ID.String(),
-		Device: nameOf(e.Author, log), Local: where.Local, Pinned: where.Pinned, Ignored: e.Ignored,
+		Device: nameOf(e.Author, log), Local: where.Local, Pinned: where.Pinned, PinnedAbove: where.PinnedAbove, Ignored: e.Ignored,
 	}
 	if !utf8.ValidString(e.Path) {
 		entry.RawPath = []byte(e.Path)

@@ -82,10 +82,11 @@ func (adminApprovalsCmd) Run(ctx context.Context, e *env) error {
 		all, err := a.Approvals.List(ctx)
 		return e.listing(all, err, []string{"ID", "BY", "WHEN", "REQUEST", "STATE", "ANSWERED BY"}, func() (rows [][]string) {
 			for _, r := range all {
+				state := r.StateLabel()
 				if r.Unconfirmed {
-					r.State += ", not confirmed"
+					state += ", not confirmed"
 				}
-				rows = append(rows, []string{r.ID, r.By, text.Ago(r.Time, time.Now()), r.Summary(), r.State, r.AnsweredBy})
+				rows = append(rows, []string{r.ID, r.By, text.Ago(r.Time, time.Now()), r.Summary(), state, r.AnsweredBy})
 			}
 			return rows
 		})

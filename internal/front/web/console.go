@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"html/template"
 	"math"
 	"net/http"
@@ -21,6 +22,8 @@ import (
 
 const searchRows = 20
 
+var errRevoked = errors.New("this admin has been revoked, and the console can do nothing more: ask whoever holds the organisation's root key for a new key")
+
 // unseenSpaces finds those that a browser drops, or draws as one plain space.
 var unseenSpaces = regexp.MustCompile(`^ +| +$| {2,}|\x{a0}`)
 
@@ -34,12 +37,14 @@ func withSpaces(name string) string {
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
 	c, s := console{a}, newSite("console", template.FuncMap{
-		"admin": a.Name, "sentence": withCommands, "name": withSpaces,
+		"admin": a.Name, "role": a.Role, "sentence": withCommands, "name": withSpaces,
 		"cannotRead": func() error { return a.May(org.Auditor) }, "cannotRemove": func() error { return a.May(org.Helpdesk) }, "cannotApprove": func() error { return a.May(org.Admin) },
 	})
-	s.instead = func(*http.Request) (page, bool) { // The hubs would only say that this admin is revoked.
-		err := a.Superseded()
-		return page{Template: "error", Problem: err}, err != nil
+	s.instead = func(*http.Request) (page, bool) {
+		if err := a.Superseded(); err != nil { // The hubs would only say that this admin is revoked.
+			return page{Template: "error", Problem: err}, true
+		}
+		return page{Template: "error", Problem: errRevoked}, a.Revoked()
 	}
 	s.page("/{$}", c.search)
 	s.page("/person", c.person)
@@ -65,6 +70,7 @@ func (c console) search(r *http.Request) (page, error) {
 	data := struct {
 		Query        string
 		Users        []admin.User
+		Expected     []string
 		Devices      []admin.Device
 		More, Nobody bool
 	}{Query: r.URL.Query().Get("q")}
@@ -80,7 +86,12 @@ func (c console) search(r *http.Request) (page, error) {
 	if failure := locating.Wait(); len(users) == 0 {
 		err = cmp.Or(err, failure)
 	}
-	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows, len(users)+len(data.Devices) == 0 && err == nil
+	if err != nil && c.admin.Revoked() {
+		return page{}, err
+	} else if len(users) < searchRows && (err == nil || len(users) > 0) {
+		data.Expected = c.admin.Staff.Expected(data.Query, users, searchRows-len(users))
+	}
+	data.Users, data.More, data.Nobody = users[:min(len(users), searchRows)], len(users) > searchRows || len(data.Expected) > 0 && len(users)+len(data.Expected) == searchRows, len(users)+len(data.Expected)+len(data.Devices) == 0 && err == nil
 	return page{Template: "search", Live: true, Data: data, Problem: err}, nil
 }
 

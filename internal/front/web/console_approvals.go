@@ -39,6 +39,7 @@ type review struct {
 	Outcomes window[reviewed]
 	// NoApproval and NoRefusal say why this admin cannot give that answer.
 	NoApproval, NoRefusal error
+	Own                   bool // this admin asked
 	Unfinished            bool // some row has yet to be carried out
 	For                   string
 }
@@ -50,6 +51,9 @@ func (c console) reviewOf(r *http.Request) (v review, err error) {
 		return v, err
 	}
 	v.NoApproval, v.NoRefusal = c.admin.Approvals.MayAnswer(v.Approval, org.Approved), c.admin.Approvals.MayAnswer(v.Approval, org.Refused)
+	if v.NoApproval == nil && c.admin.Approvals.TooFewHubs(v.Approval) {
+		v.NoApproval = errors.New("fewer than half of the hubs answer, and it may have been refused at the others")
+	}
 	facts, rows := []string{v.ID}, make([]reviewed, len(v.Rows))
 	for i, o := range v.plan.Outcomes {
 		rows[i] = reviewed{o, v.Rows[i]}
@@ -58,6 +62,7 @@ func (c console) reviewOf(r *http.Request) (v review, err error) {
 			facts = append(facts, leaverMark(o.Leaver))
 		}
 	}
+	v.Own = c.admin.Approvals.IsOwn(v.Approval)
 	v.Outcomes, v.For = windowOf(r, "from", rows), mark(facts...)
 	return v, nil
 }

@@ -106,7 +106,7 @@ func TestConsoleShowsTheHubsAsTheyAre(t *testing.T) {
 	company.Admin.Run("admin", "add", "sam", "--out", w.Path("sam.key"))
 	sam.Run("admin", "accept", w.Path("sam.key"))
 	b := browse(t, w, serve(t, sam, "admin", "console"))
-	b.sees("Acting as admin sam")
+	b.sees("Acting as sam, with the role admin")
 	b.press("Fleet")
 	b.until(hubStates, "[ready,ready,ready]")
 

@@ -94,7 +94,7 @@ func (c console) person(r *http.Request) (page, error) {
 	})
 	data.roster, err = c.rosterOf(r.Context(), data.User)
 	data.Offboarded = c.admin.Staff.IsOffboarded(data.User)
-	if data.Offboarded && errors.Is(err, admin.ErrNoUser) {
+	if errors.Is(err, admin.ErrNoUser) && (data.Offboarded || c.admin.Staff.IsEnrolled(data.User)) {
 		return page{Template: "person", Live: true, Data: data}, nil
 	} else if err != nil && query.Has("kept") {
 		return page{}, fmt.Errorf("no hub took the eviction: it is kept in this admin's home, "+

@@ -77,13 +77,23 @@ var failures = map[string]string{
 	"no-space":          "This device's disk is full. Free some space, or choose “Unpin” under “Files”, and try again",
 }
 
+// internals finds what an error says for programs: the system's word for a refusal that has its reason already, and a chunk's id.
+var internals = regexp.MustCompile(`: (?:invalid argument|device or resource busy|invalid cross-device link|too many levels of symbolic links)\b|read chunk [0-9a-f]{12}: `)
+
 // plainly words an error as a sentence. The style capitalises it.
 func plainly(err error) string {
 	s := err.Error()
 	if failure, ok := errors.AsType[*api.Error](err); ok && failures[failure.Code] != "" {
 		s = strings.Replace(s, failure.Message, failures[failure.Code], 1)
 	}
-	return strings.TrimSuffix(s, ".") + "."
+	return strings.TrimSuffix(withoutInternals(s), ".") + "."
+}
+
+func withoutInternals(s string) string {
+	if reason, bare := strings.CutSuffix(s, ": invalid argument"); bare && !strings.Contains(reason, ": ") {
+		return reason + ": that name or path cannot be used"
+	}
+	return internals.ReplaceAllLiteralString(s, "")
 }
 
 // newWording returns a function that sets one of the device's sentences for a page.

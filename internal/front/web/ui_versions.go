@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"path"
@@ -140,10 +139,16 @@ func asStale(err error) error {
 type conflict struct {
 	api.Entry
 	Kept api.Revision
+	// AgainstDir says that the copy is a file, and that a directory has the name.
+	AgainstDir bool
 }
 
-// Apart returns where the copy of a unit goes if both sides are kept. That of a repository
-// leaves its working tree, where the next commit would add it, or a clean-up delete it.
+func (c conflict) ofRepository() bool {
+	return c.Type == "dir" && slices.Contains(unit.Trackers(), path.Base(c.ExactConflictOf()))
+}
+
+// Apart returns where the copy goes if both sides are kept. That of a repository leaves its working tree,
+// where the next commit would add it, or a clean-up delete it. It is empty if that tree is the whole folder.
 func (c conflict) Apart() string {
 	dir, name := path.Split(c.ExactPath())
 	if i := strings.LastIndex(name, " (conflict from "); i >= 0 {
@@ -151,14 +156,23 @@ func (c conflict) Apart() string {
 	} else if whole, ok := strings.CutSuffix(name, folder.IncompleteMark); ok {
 		name = whole + " (incomplete copy)"
 	}
-	if dir != "" && slices.Contains(unit.Trackers(), path.Base(c.ExactConflictOf())) {
-		return path.Clean(dir) + name
+	switch {
+	case !c.ofRepository():
+		return dir + name
+	case dir == "":
+		return ""
 	}
-	return dir + name
+	return path.Clean(dir) + name
 }
 
 // For marks the conflict as it is shown.
-func (c conflict) For() string { return mark(c.Version, c.Kept.Version) }
+func (c conflict) For() string {
+	return mark(c.Version, c.Kept.Version, strconv.FormatBool(c.AgainstDir))
+}
+
+func (u ui) conflictOf(ctx context.Context, e api.Entry, p past) conflict {
+	return conflict{e, p.Now, e.Type != "dir" && p.Now.Type != "file" && u.isDir(ctx, p.Path)}
+}
 
 func (u ui) conflicts(r *http.Request) (page, error) {
 	copies, err := u.client.Conflicts(r.Context())
@@ -178,7 +192,7 @@ func (u ui) conflicts(r *http.Request) (page, error) {
 				return page{}, err
 			}
 		}
-		shown.Rows[i].Kept = p.Now
+		shown.Rows[i] = u.conflictOf(r.Context(), c.Entry, p)
 	}
 	status, err := u.client.Status(r.Context())
 	return show("conflicts", struct {
@@ -204,15 +218,15 @@ func (u ui) resolve(r *http.Request) (string, error) {
 		return "", errStale
 	}
 	p, err := u.pastOf(ctx, copies[i].ExactConflictOf())
-	c, done := conflict{copies[i], p.Now}, "resolved"
+	c, done := u.conflictOf(ctx, copies[i], p), "resolved"
 	switch err = cmp.Or(err, drawnFor(r, c.For())); {
 	case err != nil:
 	case c.Type == "dir" || query.Get("keep") == "both":
 		done, err = "kept-both", u.keepBoth(r, c)
 	case query.Get("keep") != "copy":
 		_, err = u.client.Change(saved).If(c.Version).Remove(ctx, c.ExactPath(), false)
-	case u.isDir(ctx, p.Path):
-		err = errors.New("a directory has that name; rename the directory first")
+	case c.AgainstDir:
+		err = errStale
 	default:
 		_, err = u.client.Change(saved).If(c.Version).MoveOver(ctx, c.ExactPath(), p.Path, c.Kept.Version)
 	}
@@ -224,7 +238,7 @@ func (u ui) resolve(r *http.Request) (string, error) {
 
 // keepBoth is the only way to settle a unit's conflict here. The page cannot show what a side alone has.
 func (u ui) keepBoth(r *http.Request, c conflict) error {
-	if c.Type != "dir" || r.URL.Query().Get("keep") != "both" {
+	if c.Type != "dir" && !c.AgainstDir || c.Apart() == "" || r.URL.Query().Get("keep") != "both" {
 		return errStale
 	} else if _, err := u.client.List(r.Context(), c.Apart(), false); !api.HasCode(err, api.CodeNotFound) {
 		return cmp.Or(err, fmt.Errorf("something is called %s already: rename that first", c.Apart()))

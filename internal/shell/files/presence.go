@@ -20,6 +20,8 @@ type Presence struct {
 	Local bool
 	// Pinned says that it is kept here, by its own pin or that of a directory above.
 	Pinned bool
+	// PinnedAbove says that the directory which it is in is pinned, so that Unpin would be refused.
+	PinnedAbove bool
 }
 
 var (
