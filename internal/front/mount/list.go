@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"syscall"
 
@@ -146,26 +147,37 @@ func (b *browser) trusts(e *folder.Entry) (sure bool) {
 	return sure
 }
 
+// snapshot fills l. It lets go of the lock meanwhile, since a directory may have any number of entries.
+// A file that is held and not yet saved may be neither by then, so those are noted first.
 func (b *browser) snapshot(l *listing, thread uint32) error {
-	asOf := b.notices.changes.Load()
-	entries, err := l.dir.dir.view.List(b.ctx, "")
-	if err != nil {
+	for {
+		view, held, asOf := l.dir.dir.view, b.heldNames(l.dir), b.notices.changes.Load()
+		b.mu.Unlock()
+		entries, err := view.List(b.ctx, "")
+		entries = slices.DeleteFunc(entries, func(e folder.Entry) bool { return held[e.Name] || e.IsDir() && hiddenFrom(thread, e.Name) })
+		names := append(make([]string, 0, 2+len(entries)+len(held)), ".", "..")
+		for i := range entries {
+			names = append(names, entries[i].Name)
+		}
+		b.mu.Lock()
+		if view != l.dir.dir.view { // see takeID
+			continue
+		} else if err == nil {
+			l.names, l.entries, l.asOf = slices.AppendSeq(names, maps.Keys(held)), entries, asOf
+		}
 		return err
 	}
-	l.asOf, l.entries = asOf, slices.DeleteFunc(entries, func(e folder.Entry) bool {
-		n := l.dir.dir.children[e.Name]
-		return n != nil && n.held() || e.IsDir() && hiddenFrom(thread, e.Name)
-	})
-	l.names = append(make([]string, 0, 2+len(entries)), ".", "..")
-	for i := range l.entries {
-		l.names = append(l.names, l.entries[i].Name)
-	}
-	for f := range b.held {
+}
+
+// heldNames returns those in a directory that lead to a held file.
+func (t *table) heldNames(dir *node) map[string]bool {
+	names := map[string]bool{}
+	for f := range t.held {
 		for _, at := range f.node.spots() {
-			if at.parent == l.dir && at.occupant() == f.node && f.node.held() {
-				l.names = append(l.names, at.name)
+			if at.parent == dir && at.occupant() == f.node && f.node.held() {
+				names[at.name] = true
 			}
 		}
 	}
-	return nil
+	return names
 }

@@ -55,16 +55,17 @@ func (b *browser) withLocalNames(in Call, use func(*node, *localname.Dir)) error
 	if n.dir == nil {
 		return folder.ErrNotDir
 	}
-	changed := b.notices.followed.take(n.dir.id)
 	if n.dir.local == nil {
+		b.notices.followed.begin(n.dir.id)
 		l := &listing{dir: n}
 		if err := b.snapshot(l, 0); err != nil {
 			return err
+		} else if n.dir.local == nil { // unless another request has made them meanwhile
+			n.dir.local = localname.Windows.Dir(l.names[2:])
 		}
-		n.dir.local = localname.Windows.Dir(l.names[2:])
 	}
 	var present []string
-	for _, name := range changed { // Removals come first, so that a name that was only respelt gets no alias.
+	for _, name := range b.notices.followed.take(n.dir.id) { // Removals come first, so that a name that was only respelt gets no alias.
 		if b.lacks(n, name) {
 			n.dir.local.Remove(name)
 		} else {
@@ -114,13 +115,22 @@ func (f *followed) note(at slot) {
 	}
 }
 
-// take returns the names noted since the last call, and follows the directory from the first.
-func (f *followed) take(dir folder.DirID) []string {
+// begin follows a directory, unless that is followed already.
+func (f *followed) begin(dir folder.DirID) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.dirs == nil {
 		f.dirs = map[folder.DirID]map[string]bool{}
 	}
+	if f.dirs[dir] == nil {
+		f.dirs[dir] = map[string]bool{}
+	}
+}
+
+// take returns the names noted since the last call. It must follow a begin.
+func (f *followed) take(dir folder.DirID) []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	names := slices.Sorted(maps.Keys(f.dirs[dir]))
 	f.dirs[dir] = map[string]bool{}
 	return names
