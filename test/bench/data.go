@@ -164,14 +164,17 @@ func (t tree) compareDir(dir string) error {
 	if found != len(t) {
 		return fmt.Errorf("%s has %d files, not %d", dir, found, len(t))
 	}
-	return t.each(func(f file) error {
-		in, err := os.Open(filepath.Join(dir, f.path))
-		if err != nil {
-			return err
-		}
-		defer in.Close()
-		return f.compare(in)
-	})
+	return t.each(func(f file) error { return f.compareIn(dir) })
+}
+
+// compareIn fails unless the file is below dir.
+func (f file) compareIn(dir string) error {
+	in, err := os.Open(filepath.Join(dir, f.path))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	return f.compare(in)
 }
 
 // edited returns a file whose content is edit applied to a copy of f's.

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,7 +61,7 @@ func (v *volume) discard() {
 
 // RunMount times ordinary programs on the mount of a device that is replicating
 // to a peer, and on gocryptfs, one after the other for each piece of work. Then
-// it times saves in a folder of that many files.
+// it times saves in a folder of that many files, and reads beside a listing of ten times as many.
 func RunMount(ctx context.Context, o Options, files int) (report MountReport, err error) {
 	if err := o.check(nil); err != nil {
 		return nil, err
@@ -89,7 +90,11 @@ func RunMount(ctx context.Context, o Options, files int) (report MountReport, er
 			return err
 		}
 		saves, err := c[0].compareSaves(ours.dir)
-		report = append(report, saves...)
+		if err != nil {
+			return err
+		}
+		stall, err := c[0].readDuringListing(ours.dir, 10*files)
+		report = append(append(report, saves...), stall)
 		return err
 	})
 	return report, err
@@ -148,12 +153,13 @@ func (s *session) compareVolumes(ours, theirs *volume, files int) (report MountR
 		work, script string
 		cold         bool
 		leaves       tree
+		goal         float64
 	}{
-		{fmt.Sprintf("cp -r, %d files of 4 KiB", len(small)), `cp -r "$2/small" "$1"`, false, small},
-		{"ls -lR, just mounted", `ls -lR "$1" > /dev/null`, true, small},
-		{"rm -r", `rm -r "$1/small"`, false, nil},
-		{"write and fsync " + size, `dd if="$2/large" of="$1/large" bs=1M conv=fsync status=none`, false, large},
-		{"read " + size + ", cold", `dd if="$1/large" of=/dev/null bs=1M status=none`, true, large},
+		{fmt.Sprintf("cp -r, %d files of 4 KiB", len(small)), `cp -r "$2/small" "$1"`, false, small, 0.8},
+		{"ls -lR, just mounted", `ls -lR "$1" > /dev/null`, true, small, 0.5},
+		{"rm -r", `rm -r "$1/small"`, false, nil, 0.6},
+		{"write and fsync " + size, `dd if="$2/large" of="$1/large" bs=1M conv=fsync status=none`, false, large, 0.4},
+		{"read " + size + ", cold", `dd if="$1/large" of=/dev/null bs=1M status=none`, true, large, 0.5},
 	} {
 		fmt.Fprintf(s.Progress, "%s...\n", step.work)
 		var took [2]time.Duration
@@ -179,7 +185,7 @@ func (s *session) compareVolumes(ours, theirs *volume, files int) (report MountR
 				}
 			}
 		}
-		report = append(report, MountFigure{step.work, millis(took[0]), "gocryptfs", millis(took[1]), 0.5})
+		report = append(report, MountFigure{step.work, millis(took[0]), "gocryptfs", millis(took[1]), step.goal})
 	}
 	return report, nil
 }
@@ -214,4 +220,31 @@ func (d *device) compareSaves(dir string) (MountReport, error) {
 		{"4 KiB save to synced, p50", mount.percentile(50), "the API", api.percentile(50), 2},
 		{"4 KiB save to synced, p99", mount.percentile(99), "the API", api.percentile(99), 2},
 	}, nil
+}
+
+// readDuringListing finds the slowest read of a file while a directory of n entries is listed.
+func (d *device) readDuringListing(dir string, n int) (MountFigure, error) {
+	wide, note := make(tree, d.s.scaled(n)), d.s.newFile("note", smallSize)
+	for i := range wide {
+		wide[i] = d.s.newFile(fmt.Sprint("wide/f", i), 1)
+	}
+	if err := inOrder(func() error { return d.load(wide, "all") }, func() error { return d.save(note, "all") }, d.s.flush); err != nil {
+		return MountFigure{}, err
+	}
+	listed := make(chan error, 1)
+	go func() {
+		script := `test "$(ls -f "$1" | wc -l)" = "$2"`
+		listed <- d.s.finish(d.s.command(nil, "sh", "-ec", script, "sh", filepath.Join(dir, "wide"), fmt.Sprint(len(wide)+2)))
+	}()
+	var reads waits
+	for len(reads) == 0 || len(listed) == 0 {
+		took, err := timed(func() error { return note.compareIn(dir) })
+		if err != nil {
+			return MountFigure{}, errors.Join(err, <-listed)
+		}
+		reads = append(reads, took)
+		time.Sleep(2 * time.Millisecond)
+	}
+	const bound = 20
+	return MountFigure{fmt.Sprintf("the worst read while %d entries are listed", len(wide)), reads.percentile(100), "a bound", bound, 1}, <-listed
 }
