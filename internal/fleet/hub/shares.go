@@ -399,6 +399,9 @@ func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
 	} else if bounds := bounded.FleetBounds(); bounds.Outdates(m.Version) {
 		return wire.Refuse(wire.Denied, outdated(bounds))
 	}
+	if rescuing := s.register.Rescuing(); rescuing != nil && !c.Before5() {
+		answer.Rescuing = rescuing.Marshal()
+	}
 	if policy := s.register.Policy(); policy != nil {
 		answer.Notice = policy.Marshal()
 	} else if !m.Bounds && s.knowsOfAny() {

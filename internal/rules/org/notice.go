@@ -192,7 +192,7 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return signed && n.List != nil && len(n.Keys) == 1
 	case Bounded:
 		return signed && n.List != nil && n.Bounds != nil && n.Bounds.Check() == nil
-	case Sized:
+	case Sized, Rescuing:
 		return signed && n.List != nil && n.DepotSize >= 0
 	case Allotted:
 		return signed && byAdmin && CheckName(n.User) == nil && n.DepotSize >= 0 && n.DepotSize <= 1<<62

@@ -85,10 +85,10 @@ func (l *HubList) Honours(n *Notice) bool {
 	return n.List.Descends(l)
 }
 
-// Outdates reports whether a notice, which may be nil, is the hub policy of a later root key
-// than the one to which a share was sealed under the policy of some time.
+// Outdates reports whether a notice, which may be nil, has the escrow key of a later root key
+// than the one to which a share was sealed under the notice of its kind of some time.
 func (n *Notice) Outdates(policy int64) bool {
-	return n.NeedsHub() && policy < min(n.Time, n.List.RotatedAt)
+	return (n.NeedsHub() || n.AllowsRescue()) && policy < min(n.Time, n.List.RotatedAt)
 }
 
 // slots returns what a list has in the place of revoked keys. It leaves room for the countersignature.

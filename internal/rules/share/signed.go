@@ -15,7 +15,7 @@ const formatVersion = 1
 
 // A Statement is one of the things that this package signs.
 type Statement interface {
-	Ticket | Locked | Account | Restoration | Mark | Consent | Pass | Word
+	Ticket | Locked | Account | Restoration | Mark | Consent | Pass | Word | Proof | Approval
 	domain() string
 	signer() [32]byte
 }

@@ -36,6 +36,8 @@ type Ticket struct {
 	Generation Generation
 	// Pieces is empty in a ticket of 0.2.1 or earlier.
 	Pieces []Commitment
+	// Secret is only in a standby's ticket.
+	Secret []byte
 }
 
 func (Ticket) domain() string     { return "lockbox share ticket\x00" }

@@ -139,7 +139,12 @@ func (h Hubs) Policy(ctx context.Context, version string, founding *circle.Log, 
 
 // Bounds returns the newest fleet policy, of one that is known and the keepers' own. It fails unless
 // enough of them answer for an unlock, and so one of three that has granted the home's allowance.
-func (h Hubs) Bounds(ctx context.Context, newest *org.Notice) (_ *org.Notice, err error) {
+func (h Hubs) Bounds(ctx context.Context, newest *org.Notice) (*org.Notice, error) {
+	return h.newestRule(ctx, newest, func(m *wire.Policy) (*org.Notice, error) { return org.ParseBounds(m.Bounds, h.List()) })
+}
+
+// newestRule returns the newest of a notice, which may be nil, and those that parse finds in the keepers' answers.
+func (h Hubs) newestRule(ctx context.Context, newest *org.Notice, parse func(*wire.Policy) (*org.Notice, error)) (_ *org.Notice, err error) {
 	ctx, cancel := context.WithTimeout(ctx, policyTime)
 	defer cancel()
 	list := h.List()
@@ -151,7 +156,7 @@ func (h Hubs) Bounds(ctx context.Context, newest *org.Notice) (_ *org.Notice, er
 			err = errors.Join(err, a.err)
 			continue
 		}
-		if n, bad := org.ParseBounds(a.policy.Bounds, h.List()); bad == nil && n.Time > newest.Time {
+		if n, bad := parse(a.policy); bad == nil && (newest == nil || n.Time > newest.Time) {
 			newest = n
 		}
 		needed--

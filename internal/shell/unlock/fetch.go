@@ -1,5 +1,6 @@
 // Package unlock is a device's side of the hub unlock policy: it fetches the
 // share from the keepers, deposits it with them, and tells them of a lock.
+// It also leaves a standby's share with them, and gets it back for a rescue.
 // None of that needs a running device.
 package unlock
 

@@ -20,6 +20,7 @@ type lists struct {
 	changes   []*org.Notice    // of kind Relisted, by serial
 	policy    *org.Notice      // the last of kind Ruled
 	bounded   *org.Notice      // and of kind Bounded
+	rescuing  *org.Notice      // and of kind Rescuing
 	ruled     int64            // the time of the first of kind Ruled
 	vouched   []*org.Notice    // all of that kind
 	bare      []*org.HubList   // those that came by themselves, as all of 0.1.0's do
@@ -53,6 +54,9 @@ func (l *lists) add(n *org.Notice) {
 	}
 	if n.Kind == org.Bounded && (l.bounded == nil || Compare(n, l.bounded) > 0) {
 		l.bounded = n
+	}
+	if n.Kind == org.Rescuing && (l.rescuing == nil || Compare(n, l.rescuing) > 0) {
+		l.rescuing = n
 	}
 	if n.Kind == org.Listed {
 		l.bare = append(l.bare, n.List)
@@ -116,6 +120,13 @@ func (r *Register) Bounded() *org.Notice {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.lists.bounded
+}
+
+// Rescuing returns the newest notice of that kind, or nil if there has been none.
+func (r *Register) Rescuing() *org.Notice {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return r.lists.rescuing
 }
 
 // Admins returns every certificate that is known, revoked or not, by name.

@@ -161,6 +161,9 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 	if _, reserve := hello.(*Reserve); reserve && err == nil && c.Before4() {
 		c.Close()
 		err = ErrNoReserving
+	} else if _, lodge := hello.(*Lodge); lodge && err == nil && c.Before5() {
+		c.Close()
+		err = ErrNoRescue
 	} else if err == nil && c.TooOldFor(hello) {
 		c.Close()
 		err = ErrOldHub

@@ -63,6 +63,7 @@ var kinds = []Message{
 	&Holders{}, &Intend{},
 	&Outdated{},
 	&Drain{},
+	&Lodge{}, &Rescue{}, &Awaiting{}, &Rescued{}, &ListRescues{}, &Rescues{}, &ApproveRescue{}, &ListStandbys{}, &Standbys{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -131,6 +132,7 @@ const (
 	Rationed                    // the admin has reached their hourly limit; only in answer to a call
 	Suspended                   // the user is, and so the home is given no piece
 	OutOfBounds                 // the fleet policy forbids it
+	NoStandby                   // the circle has none that could rescue a machine
 )
 
 // Refusal answers a hello or a call that the hub will not serve.

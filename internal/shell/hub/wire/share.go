@@ -143,6 +143,8 @@ type Policy struct {
 	Noted share.Generation
 	// Bounds is the newest notice of the fleet's bounds, if there is one.
 	Bounds []byte
+	// Rescuing is the newest notice of that kind, in answer to AskPolicy.
+	Rescuing []byte
 }
 
 // MarshalCBOR leaves out a generation of zero.
