@@ -80,6 +80,17 @@ func (w *world) unseal(s *parcel.Sealed) (label, body []byte) {
 	return label, body
 }
 
+// anyLabel opens a parcel with any recipient's key, since a proposal or a part may have no slip for the anchor.
+func (w *world) anyLabel(s *parcel.Sealed) (label []byte) {
+	label, _ = w.unseal(s)
+	for _, d := range w.devices {
+		if i := slipFor(s, d.id()); label == nil && i >= 0 && len(s.Data) > 0 {
+			label, _, _ = parcel.NewOpener(d.id(), d.kems[0]).Open(must.Get(parcel.Parse(s.Data)), s.Slips[i])
+		}
+	}
+	return label
+}
+
 func slipFor(s *parcel.Sealed, id circle.DeviceID) int {
 	return slices.IndexFunc(s.Slips, func(slip parcel.Slip) bool { return slip.To == id })
 }

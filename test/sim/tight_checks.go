@@ -310,7 +310,6 @@ func (r *rota) checkQuiet() {
 
 // bringsWork is false for a note, and for a checkpoint, which is due whenever history has expired.
 func (r *rota) bringsWork(s *parcel.Sealed) bool {
-	sealed, _ := r.unseal(s)
-	label, err := deposit.ParseLabel(sealed)
+	label, err := deposit.ParseLabel(r.anyLabel(s))
 	return !isNote(s) && (err != nil || label.Checkpoint == causal.ID{})
 }
