@@ -282,3 +282,25 @@ func TestAChangeOfModeIsNotDepositedAheadOfItsBytes(t *testing.T) {
 		t.Errorf("the change does not show\n%s", Describe(desktop.Replica))
 	}
 }
+
+// The laptop's changes follow its film, which the desktop has deleted. On the laptop that deletion waits for the desktop's video.
+func TestADeletionThatWaitsOnlyHereKeepsNoChangeFromBeingDeposited(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	laptop.inOrder, desktop.inOrder = true, true
+	laptop.put("film", random(3*tight))
+	w.sit(laptop, desktop)
+	w.visit(desktop, func() {
+		desktop.put("video", random(3*tight))
+		desktop.remove("film")
+	})
+	w.sit(laptop)
+	var save *Receipt
+	laptop.reboot()
+	w.visit(laptop, func() { save = laptop.put("list", random(100)) }, func() {
+		laptop.wantLevel(save, Deposited, true)
+		laptop.remove("video")
+		save = laptop.put("note", random(100))
+	})
+	laptop.wantLevel(save, Deposited, true)
+}
