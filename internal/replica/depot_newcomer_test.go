@@ -51,3 +51,29 @@ func TestANewcomerByTurnsListsAllAndGetsPinsAndFailedReadsFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestANewcomerThatIsNotFilledDepositsTheSavesOfEarlierRuns(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, paper, video := n[0], random(5000), random(2*tight)
+	fresh := w.newcomer(laptop, 0)
+	fresh.put("paper", paper)
+	fresh.put("video", video)
+	w.run(time.Second)
+	w.sit(fresh)
+	if fresh.catchUp.Filled {
+		t.Fatal("it has been filled")
+	}
+	w.sit(laptop)
+	laptop.wantFile("paper", paper)
+	w.turns(fresh, laptop, "video", video)
+}
+
+func TestWhatIsDepositedAgainForANewcomerKeepsNoSaveOut(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop := n[0]
+	w.visit(laptop, func() { laptop.photos(9) })
+	w.newcomer(laptop, 0)
+	save := laptop.put("scan", random(tight/11))
+	w.visit(laptop)
+	laptop.wantLevel(save, Deposited, true)
+}

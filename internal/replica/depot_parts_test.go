@@ -303,7 +303,7 @@ func TestASleepWaitsForAParcelThatTheDepotHasLackedAChunkOf(t *testing.T) {
 	l := w.dial(laptop)
 	w.stepUntil(func() bool { return l.up > 1<<20 })
 	x := l.session.loads[len(l.session.loads)-1]
-	x.unsent = x.unsent[1:]
+	x.unsent, l.session.shunFor = x.unsent[1:], minShun // After the first such refusal it would not wait at all.
 	w.stepUntil(func() bool { return len(l.session.shuns) > 0 })
 	w.settle()
 	if l.session.atRest() {

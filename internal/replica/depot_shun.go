@@ -145,7 +145,9 @@ func (s *DepotSession) giveUp(x *load, why error) {
 		}
 		s.short.Add(goods)
 		wait = min(max(wait, time.Duration(x.size/wastedRate)*time.Second), time.Hour)
-	case !passing && len(x.marks.Has) == 0:
+	case passing: // A chunk has given way since the depot said that it had it. What is worth less must not take the room meanwhile.
+		return
+	case len(x.marks.Has) == 0:
 		s.failure = why
 	}
 	s.shun(goods, wait, full)

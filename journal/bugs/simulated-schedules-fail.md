@@ -26,8 +26,10 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost. |
 | 8600106373, at 4e5fa3fb | The same | **Open.** The file's deleter had also made a subdirectory, which went with the directory. By reading, `staysDeleted` takes that for a later save that may have had the file's bytes, and the check allows only a file beside it. Not tried: counting only files. Nothing is lost. |
 | 8600053269, `half-told-hard`, at 889d94c1 | The same | **Open**, in the check. A device deletes `a/c`, and `a` 17 ms later, while another moves `a`. That cannot be told from `rm -r a`, so the deleter refills both, as it is meant to. The mover had only an earlier version of the file, and `whyRefilled` wants it to have had this one. The excuse was left narrow. |
-| 8700500155, `tight-two`, at 7c8f320e | A small save is not called deposited | **Open.** The depot has its parcel. It follows its program's deletion of another device's large file, of which only some parts have come, and that deletion is not called deposited either. Whether the product or check 2 is wrong is not traced. |
-| 8510010848 and 8510015558, `tight-late`; 8510010876, `tight-spare`; 8510010342, `tight-three`, at 7f402411 | Checks 2, 3, 4 and 5: a small save is not deposited; a file has not come after 22 rounds; the spare delays a file; parcels go on long after the last save | **Open**, and not traced. They are the four failures of 10,000 tight schedules since 4e5fa3fb. |
+| 8700500155, `tight-two`, at 7c8f320e | A small save is not called deposited | [Fixed](stand-in-misses-a-deletion-that-waits-here.md). |
+| 8510015558, `tight-late`, at 7f402411 | A file has not come after 22 rounds | [Fixed](unfilled-device-keeps-its-earlier-saves.md). |
+| 8510010848, `tight-late`; 8510010876, `tight-spare`, at 7f402411 | A small save is not deposited; the spare delays a file | [Fixed](room-that-was-never-taken-keeps-a-save-out.md). |
+| 8510010342, `tight-three`, at 7f402411 | Parcels go on long after the last save | The check. History had expired, and a device proposed a checkpoint, which check 5 allows. It could open only parcels with a slip for the anchor, and took any other for work. It now opens them with any recipient's key. |
 | 8600110147, at 7f402411 | A change is called deposited, and does not show | **Open**, in the check. Its author has been cut off while one member was evicted and another left, and both have joined again, so its slips are for tenures that have ended. The excuse for that sees an eviction and not a leave. The seed passes if it sees both, which was tried and not kept, for want of a second reader. |
 | 8600046834, at 0777c7ce | An undo does not list a file that comes back | [Fixed](undo-lists-the-losing-rename.md). |
 | 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | **Open.** Nothing is lost, and a sixth round ends it. An author has lost a save's bytes, and its later changes wait for the waiver. That needs every member's denial, carried by the others. The members hold a later move that the author cannot fetch, so each new run takes the full set of answers for stale and asks again, which discards the denials. Not tried: keeping the denials across such a question. |

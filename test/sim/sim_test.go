@@ -65,6 +65,10 @@ func TestNoBaseIsSentForAnEditThatIsOnlyHistory(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-late", First: 8510003163, Seeds: 1})
 }
 
+func TestAPartThatHasLostAChunkToAnotherSaveKeepsItsPlace(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-spare", First: 8510010876, Seeds: 1})
+}
+
 func TestAnUnreadableHeaderUnderACheckpointIsNotSentWithoutEnd(t *testing.T) {
 	sweep(t, Sweep{First: 8600108292, Seeds: 1})
 }
