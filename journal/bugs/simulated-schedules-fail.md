@@ -30,7 +30,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8510015558, `tight-late`, at 7f402411 | A file has not come after 22 rounds | [Fixed](unfilled-device-keeps-its-earlier-saves.md). |
 | 8510010848, `tight-late`; 8510010876, `tight-spare`, at 7f402411 | A small save is not deposited; the spare delays a file | [Fixed](room-that-was-never-taken-keeps-a-save-out.md). |
 | 8510010342, `tight-three`, at 7f402411 | Parcels go on long after the last save | The check. History had expired, and a device proposed a checkpoint, which check 5 allows. It could open only parcels with a slip for the anchor, and took any other for work. It now opens them with any recipient's key. |
-| 8600110147, at 7f402411 | A change is called deposited, and does not show | **Open**, in the check. Its author has been cut off while one member was evicted and another left, and both have joined again, so its slips are for tenures that have ended. The excuse for that sees an eviction and not a leave. The seed passes if it sees both, which was tried and not kept, for want of a second reader. |
+| 8600110147, at 7f402411 | A change is called deposited, and does not show | The check. Its author has been cut off while one member was evicted and another left, and both have joined again, so its slips are for tenures that have ended. The excuse `nobodyToCollect` saw a leave only until the key joined again. A second reader agreed that both end a tenure. The same test now also fails a device that admits what was sealed before such a leave. |
 | 8600046834, at 0777c7ce | An undo does not list a file that comes back | [Fixed](undo-lists-the-losing-rename.md). |
 | 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | **Open.** Nothing is lost, and a sixth round ends it. An author has lost a save's bytes, and its later changes wait for the waiver. That needs every member's denial, carried by the others. The members hold a later move that the author cannot fetch, so each new run takes the full set of answers for stale and asks again, which discards the denials. Not tried: keeping the denials across such a question. |
 | 8300031174, at 15696bd0 | A rename is gone | **Open**, by the trace in the check. The renamed bytes were on their author's disk and in the depot, and both were erased. The rename is said again on the file's earlier bytes. `whyBytesLost` excuses only bytes that are still listed. |

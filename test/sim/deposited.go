@@ -28,13 +28,13 @@ type depositor struct {
 
 // removedIn reports whether a log has ended that tenure, even if the key has since joined again.
 func (d depositor) removedIn(log *circle.Log) bool {
-	return !log.Live(d.id) || d.evictedIn(log)
+	return !log.Live(d.id) || d.endedIn(log, circle.Evict) || d.endedIn(log, circle.Leave)
 }
 
-// evictedIn is removedIn, but for a log that has yet to hear of the device.
-func (d depositor) evictedIn(log *circle.Log) bool {
+// endedIn reports whether a log has a record of some kind that ends that tenure.
+func (d depositor) endedIn(log *circle.Log, kind circle.Kind) bool {
 	return slices.ContainsFunc(log.Records(), func(r *circle.Record) bool {
-		return r.Kind == circle.Evict && r.Subject == d.id && !d.log.Has(r.ID)
+		return r.Kind == kind && r.Subject == d.id && !d.log.Has(r.ID)
 	})
 }
 
