@@ -116,7 +116,7 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 		} else if repeats {
 			continue // Pasting two lists together does that.
 		}
-		if err := cmp.Or(t.followsOtherHeadings(record, row.Line), t.swallowsRows(raw, row.Line)); err != nil {
+		if err := cmp.Or(t.followsOtherHeadings(record, row.Line), t.swallowsRows(raw, record, row.Line)); err != nil {
 			return nil, err
 		}
 		row.Err = check(row.Cells, columns)

@@ -66,13 +66,24 @@ func (t *table) followsOtherHeadings(record []string, line int) error {
 }
 
 // swallowsRows fails if a quoted cell runs over lines that are rows by themselves, as between two ditto marks.
-func (t *table) swallowsRows(raw []byte, line int) error {
-	first, rest, _ := strings.Cut(strings.Trim(string(raw), "\r\n"), "\n")
-	hasDitto := func(cells []string) bool {
-		return slices.ContainsFunc(cells, func(cell string) bool { return clean(cell) == `"` })
+// That has put a user inside the cell, or has joined two rows into one that is too wide.
+func (t *table) swallowsRows(raw []byte, record []string, line int) error {
+	lines := strings.Split(strings.Trim(string(raw), "\r\n"), "\n")
+	if len(lines) == 1 {
+		return nil
 	}
-	for later := range strings.Lines(rest) {
-		if cells := strings.Split(later, string(t.Comma)); len(cells) > 1 && t.isUsers(cells) || hasDitto(cells) && hasDitto(strings.Split(first, string(t.Comma))) {
+	hasDitto := func(line string) bool {
+		return slices.ContainsFunc(strings.Split(line, string(t.Comma)), func(cell string) bool { return clean(cell) == `"` })
+	}
+	isInside := func(user string) bool {
+		return slices.ContainsFunc(record, func(cell string) bool { return strings.Contains(cell, "\n") && strings.Contains(clean(cell), user) })
+	}
+	own, _ := t.FieldPos(min(t.indexes[0], len(record)-1))
+	for i, text := range lines {
+		cells := strings.Split(text, string(t.Comma))
+		user := strings.Trim(t.user(cells), `"`)
+		isRow := line+i != own && len(cells) > 1 && (plainAddress.MatchString(user) || t.known(user))
+		if isRow && (len(record) > len(t.header) || isInside(user)) || i > 0 && hasDitto(text) && hasDitto(lines[0]) {
 			return fmt.Errorf("line %d opens a quotation mark that takes in the rows below it: write out any ditto mark, and keep the cell on one line", line)
 		}
 	}

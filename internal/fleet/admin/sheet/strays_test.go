@@ -29,6 +29,15 @@ func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
 		"user,note\nann,\"theft\nzoe,a 13\"\n":                   "line 2 opens a quotation mark",
 		"user,note\nann,\"left,\nsadly, in May\"\nzoe,\n":        "[ann zoe]",
 		"user,note\nann,\"ask\nboss\nfirst\"\n":                  "[ann]",
+		"name,user,team\r\n\"A\n(in May)\",ann,x\r\nB,bob,y\r\n": "[ann bob]",
+		"name,user,note\n\"A\n\nB\",ann,\"c\nd\"\nZ,zoe,\n":      "[ann zoe]",
+		"name,user,note,manager\nA,ann,\"c\nd\",boss\n":          "[ann]",
+		"name,user\n\"ann's\nlaptop\",ann\n":                     "[ann]",
+		"name,user,team\n\"A,ann,x\nB\",bob,y\n":                 "line 2 opens a quotation mark",
+		"name,user,team\n\"A,ann,x\nB\",newcomer,y\n":            "line 2 opens a quotation mark",
+		"pc,user\n\"a,ann\nb\",ann\n":                            "line 2 opens a quotation mark",
+		"name,user,team\nA,ann,\"x\nB\",bob,y\n":                 "line 2 opens a quotation mark",
+		"name,user\nA,ann\n\",bob\n\",zoe\n":                     "line 3 opens a quotation mark",
 	} {
 		rows, err := Read(strings.NewReader(list), staff, "user")
 		var users []string
