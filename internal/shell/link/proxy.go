@@ -168,18 +168,26 @@ func dialBriefly(ctx context.Context, network Network, addr string) (net.Conn, e
 
 // tunnel asks a proxy for a connection to addr.
 func tunnel(ctx context.Context, network Network, proxy *url.URL, addr string) (net.Conn, error) {
+	if err := accountOf(proxy).barred(); err != nil {
+		return nil, err
+	}
 	port := map[string]string{"http": "80", "https": "443"}[proxy.Scheme]
 	raw, err := dialBriefly(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
 	if err != nil {
 		return nil, err
 	}
+	return accountOf(proxy).try(ctx, raw, func(ctx context.Context) (net.Conn, error) { return askProxy(ctx, raw, proxy, addr) })
+}
+
+// askProxy closes raw if it fails.
+func askProxy(ctx context.Context, raw net.Conn, proxy *url.URL, addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	conn, keep := raw, context.AfterFunc(ctx, func() { Reset(raw) })
 	if proxy.Scheme == "https" {
 		conn = tls.Client(raw, &tls.Config{ServerName: proxy.Hostname()})
 	}
-	err = connect(conn, proxy.User, addr)
+	err := connect(conn, proxy, addr)
 	if !keep() {
 		err = fmt.Errorf("it did not answer: %w", ctx.Err())
 	}
@@ -190,9 +198,9 @@ func tunnel(ctx context.Context, network Network, proxy *url.URL, addr string) (
 	return conn, nil
 }
 
-func connect(conn net.Conn, user *url.Userinfo, addr string) error {
+func connect(conn net.Conn, proxy *url.URL, addr string) error {
 	request := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: addr}, Host: addr, Header: http.Header{}}
-	if user != nil {
+	if user := proxy.User; user != nil {
 		password, _ := user.Password()
 		request.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
@@ -202,12 +210,22 @@ func connect(conn net.Conn, user *url.Userinfo, addr string) error {
 	// A TLS server says nothing until it is spoken to, so the buffer takes no byte of its.
 	const maxAnswer = 64 << 10
 	answer, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxAnswer)), request) //nolint:bodyclose // the body is the tunnel
-	if err == nil && answer.StatusCode == http.StatusProxyAuthRequired {
-		err = refusal(answer.Header.Values("Proxy-Authenticate"), user != nil)
-	} else if err == nil && answer.StatusCode != http.StatusOK {
-		err = fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
+	if err != nil {
+		return err
 	}
-	return err
+	return judge(proxy, answer)
+}
+
+// judge returns the error in a proxy's answer to CONNECT, and notes what it says of the password.
+func judge(proxy *url.URL, answer *http.Response) error {
+	switch answer.StatusCode {
+	case http.StatusOK:
+		accountOf(proxy).accept()
+		return nil
+	case http.StatusProxyAuthRequired:
+		return accountOf(proxy).refuse(refusal(answer.Header.Values("Proxy-Authenticate"), proxy.User != nil))
+	}
+	return fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
 }
 
 // In a challenge (RFC 9110, section 11.3) a scheme is a word that starts an element, and is no parameter's name.
