@@ -24,6 +24,8 @@ import (
 const (
 	// Bucket is the only one that a Cluster's keys may use.
 	Bucket = "depot"
+	// Domain is what follows a bucket's name in a virtual-hosted address. It does not resolve.
+	Domain = "s3.invalid"
 
 	identities = `{"identities": [
 		{"name": "admin", "credentials": [{"accessKey": "admin", "secretKey": "admin-secret"}], "actions": ["Admin"]},
@@ -64,7 +66,7 @@ func StartIn(t proctest.T, dir string) *Cluster {
 		c.node(fmt.Sprint("volume", i), "volume", master, fmt.Sprint("-port=", 9340+i), "-dir=.", "-max=20", "-minFreeSpace=100MiB")
 	}
 	c.Gateway = c.node("filer", "filer", master, "-port=9350", "-defaultStoreDir=.", "-localSocket=filer.sock",
-		"-s3", "-s3.config=../identities.json", "-s3.port.iceberg=0", "-s3.localSocket=s3.sock")
+		"-s3", "-s3.config=../identities.json", "-s3.port.iceberg=0", "-s3.domainName="+Domain, "-s3.localSocket=s3.sock")
 	c.awaitBucket()
 	return c
 }

@@ -5,10 +5,15 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
+
+	"github.com/minio/minio-go/v7"
 
 	"lockbox/internal/base/must"
 	"lockbox/test/weed"
@@ -18,10 +23,37 @@ func open(name, prefix string, env map[string]string) Store {
 	return must.Get(Bucket(name, prefix, func(key string) string { return env[key] }))
 }
 
+// gateway returns a way to a store that serves only one host, and only under one path.
+func gateway(t *testing.T, store, host, path string) http.RoundTripper {
+	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(store)))
+	mux := http.NewServeMux()
+	mux.HandleFunc(host+path+"/", func(w http.ResponseWriter, r *http.Request) {
+		r.Header.Set("X-Forwarded-Prefix", path)
+		http.StripPrefix(path, proxy).ServeHTTP(w, r)
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
+	}}
+}
+
 func TestBucket(t *testing.T) {
 	t.Parallel()
 	env := weed.Start(t).Env
 	testStore(t, open(weed.Bucket, "fleet/hub", env), open(weed.Bucket, "fleet/hub2", env))
+	for name, test := range map[string]struct{ endpoint, style, host, path string }{
+		"virtual-hosted": {"http://" + weed.Domain, "virtual", weed.Bucket + "." + weed.Domain, ""},
+		"under-a-path":   {"http://gate.invalid/storage/v1/s3/", "", "gate.invalid", "/storage/v1/s3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			env := maps.Clone(env)
+			gate := gateway(t, env["AWS_ENDPOINT_URL"], test.host, test.path)
+			env["AWS_ENDPOINT_URL"], env["AWS_S3_ADDRESSING_STYLE"], env["AWS_REGION"] = test.endpoint, test.style, ""
+			client := minio.Core{Client: must.Get(newClient(func(key string) string { return env[key] }, gate))}
+			testStore(t, &bucket{client, weed.Bucket, name + "/a/"}, &bucket{client, weed.Bucket, name + "/b/"})
+		})
+	}
 	testAbsent(t, open("another", "hub", env))
 	env = maps.Clone(env)
 	env["AWS_SECRET_ACCESS_KEY"] = "wrong"
