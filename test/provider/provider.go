@@ -21,8 +21,12 @@ import (
 	"lockbox/test/proctest"
 )
 
-// Client is the id under which the provider knows Lockbox. It also knows one called "other".
-const Client = "lockbox"
+const (
+	// Client is the id under which the provider knows Lockbox. It also knows one called "other".
+	Client = "lockbox"
+	// Secret is what two more clients must give: "basic" in a header, and "post" in the form.
+	Secret = "s3cret~/+"
+)
 
 // Start returns the address of a provider that ends with the test.
 func Start(t testing.TB) (issuer string) {

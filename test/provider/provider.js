@@ -4,11 +4,12 @@ import { createPrivateKey, generateKeyPairSync } from "node:crypto";
 import { createServer } from "node:http";
 import Provider from "oidc-provider";
 
-const client = (id) => ({
+const client = (id, method = "none") => ({
 	client_id: id,
 	application_type: "native",
 	subject_type: "pairwise",
-	token_endpoint_auth_method: "none",
+	token_endpoint_auth_method: method,
+	client_secret: method === "none" ? undefined : "s3cret~/+",
 	redirect_uris: ["http://127.0.0.1/signed-on"],
 });
 
@@ -34,12 +35,16 @@ const privateKey = createPrivateKey(
 const server = createServer().listen(0, "127.0.0.1", () => {
 	const issuer = `http://127.0.0.1:${server.address().port}`;
 	const provider = new Provider(issuer, {
-		clients: [client("lockbox"), client("other")],
+		clients: [
+			client("lockbox"),
+			client("other"),
+			client("basic", "client_secret_basic"),
+			client("post", "client_secret_post"),
+		],
 		claims: {
 			email: ["email", "email_verified"],
 			profile: ["preferred_username"],
 		},
-		conformIdTokenClaims: false,
 		findAccount,
 		jwks: { keys: [privateKey.export({ format: "jwk" })] },
 		subjectTypes: ["pairwise"],

@@ -51,8 +51,11 @@ func New(a *admin.Admin, provider Provider, log *slog.Logger) (*Server, error) {
 // Route adds the routes, which need none of the API's tokens.
 func (s *Server) Route(handle func(pattern string, h http.Handler)) {
 	handle("GET "+signon.TermsPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		reply(w, http.StatusOK, signon.Terms{Root: s.root[:], Issuer: s.tokens.Issuer, ClientID: s.tokens.ClientID, Port: s.tokens.Port})
+		reply(w, http.StatusOK, signon.Terms{Root: s.root[:], Issuer: s.tokens.Issuer, ClientID: s.tokens.ClientID, Port: s.tokens.Port, Redeems: s.tokens.Secret != ""})
 	}))
+	if s.tokens.Secret != "" {
+		handle("POST "+signon.TokensPath, http.HandlerFunc(s.redeem))
+	}
 	handle("POST "+signon.OfferPath, s.serve(s.offer))
 	handle("POST "+signon.FoundPath, s.serve(s.inTurn(s.found)))
 	handle("POST "+signon.RetractPath, s.serve(s.inTurn(s.retract)))
@@ -113,26 +116,44 @@ func (s *Server) serve(do step) http.HandlerFunc {
 		if err == nil {
 			answer, err = do(r.Context(), c)
 		}
-		if err == nil {
-			reply(w, http.StatusOK, answer)
-			return
-		}
-		status, code := classify(err)
-		s.log.Warn("refused a sign-on", "user", c.user, "code", code, "err", err)
-		reply(w, status, signon.Refusal{Code: code, Message: err.Error()})
+		s.answer(w, c.user, answer, err)
 	}
+}
+
+func (s *Server) redeem(w http.ResponseWriter, r *http.Request) {
+	var grant signon.Grant
+	if err := decode(w, r, &grant); err != nil {
+		s.answer(w, "", nil, fmt.Errorf("%w: %w", errRequest, err))
+		return
+	}
+	tokens, err := s.tokens.redeem(r.Context(), grant)
+	s.answer(w, "", tokens, err)
+}
+
+func (s *Server) answer(w http.ResponseWriter, user string, answer any, err error) {
+	if err == nil {
+		reply(w, http.StatusOK, answer)
+		return
+	}
+	status, code := classify(err)
+	s.log.Warn("refused a sign-on", "user", user, "code", code, "err", err)
+	reply(w, status, signon.Refusal{Code: code, Message: err.Error()})
+}
+
+func decode(w http.ResponseWriter, r *http.Request, request any) error {
+	return json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(request)
 }
 
 func (s *Server) read(w http.ResponseWriter, r *http.Request) (c call, err error) {
 	var request signon.Request
-	if err = json.NewDecoder(http.MaxBytesReader(w, r.Body, maxRequest)).Decode(&request); err == nil {
+	if err = decode(w, r, &request); err == nil {
 		c.founder, err = request.Founder()
 	}
 	if err != nil {
 		return c, fmt.Errorf("%w: %w", errRequest, err)
 	}
 	c.record = request.Record
-	c.user, c.account, err = s.tokens.user(r.Context(), request.Token, signon.Nonce(s.root, c.founder))
+	c.user, c.account, err = s.tokens.user(r.Context(), request.Tokens, signon.Nonce(s.root, c.founder))
 	return c, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
 	"golang.org/x/sync/singleflight"
 
 	"lockbox/internal/rules/org"
@@ -30,6 +31,7 @@ var (
 // A Provider says whose word for a name is taken.
 type Provider struct {
 	Issuer, ClientID string
+	Secret           string   // of the client, if the provider wants one
 	Claim            string   // that has the name
 	Domains          []string // of which a name must be an address, if there are any
 	Port             uint16   // of the redirect, or 0 for any
@@ -55,39 +57,57 @@ type tokens struct {
 	asking singleflight.Group
 
 	// Only the goroutine that asks uses these.
+	latest verifier
+	until  time.Time
+}
+
+// A verifier knows a provider's addresses and keys.
+type verifier struct {
+	*oidc.IDTokenVerifier
 	provider *oidc.Provider
-	latest   *oidc.IDTokenVerifier
-	until    time.Time
 }
 
 // verifier returns one that has fetched no keys before the last keysLife. The library would keep a withdrawn key for good.
-func (t *tokens) verifier(ctx context.Context) (*oidc.IDTokenVerifier, error) {
+func (t *tokens) verifier(ctx context.Context) (verifier, error) {
 	v, err, _ := t.asking.Do("", func() (any, error) {
 		ctx := oidc.ClientContext(context.WithoutCancel(ctx), t.client)
-		if t.provider == nil {
+		if t.latest.provider == nil {
 			provider, err := signon.Discover(ctx, t.client, t.Issuer)
 			if err != nil {
 				return nil, fmt.Errorf("%w: %w", errProvider, err)
 			}
-			t.provider = provider
+			t.latest.provider = provider
 		}
 		if now := time.Now(); !now.Before(t.until) {
-			t.latest, t.until = t.provider.VerifierContext(ctx, &oidc.Config{ClientID: t.ClientID}), now.Add(keysLife)
+			t.latest.IDTokenVerifier, t.until = t.latest.provider.VerifierContext(ctx, &oidc.Config{ClientID: t.ClientID}), now.Add(keysLife)
 		}
 		return t.latest, nil
 	})
-	verifier, _ := v.(*oidc.IDTokenVerifier)
-	return verifier, err
+	latest, _ := v.(verifier)
+	return latest, err
+}
+
+// redeem adds the client's secret to a laptop's grant.
+func (t *tokens) redeem(ctx context.Context, grant signon.Grant) (signon.Tokens, error) {
+	verifier, err := t.verifier(ctx)
+	if err != nil {
+		return signon.Tokens{}, err
+	}
+	given, err := grant.Redeem(oidc.ClientContext(ctx, t.client), verifier.provider, t.ClientID, t.Secret)
+	if err != nil {
+		return given, fmt.Errorf("%w: %w", errToken, err)
+	}
+	return given, nil
 }
 
 // user returns the name and the account that a token with some nonce vouches for.
-func (t *tokens) user(ctx context.Context, raw, nonce string) (name string, account org.Account, err error) {
+func (t *tokens) user(ctx context.Context, given signon.Tokens, nonce string) (name string, account org.Account, err error) {
 	verifier, err := t.verifier(ctx)
 	if err != nil {
 		return "", account, err
 	}
 	var claims map[string]any
-	token, err := verifier.Verify(ctx, raw)
+	token, err := verifier.Verify(ctx, given.ID)
 	if err == nil {
 		err = token.Claims(&claims)
 	}
@@ -105,8 +125,33 @@ func (t *tokens) user(ctx context.Context, raw, nonce string) (name string, acco
 	case token.Subject == "":
 		return "", account, fmt.Errorf("%w: its token has no subject", errToken)
 	}
+	if !t.hasName(claims) && given.Access != "" && verifier.provider.UserInfoEndpoint() != "" {
+		if claims, err = t.userInfo(ctx, verifier.provider, given.Access, token.Subject); err != nil {
+			return "", account, err
+		}
+	}
 	name, err = t.name(claims)
 	return name, org.AccountOf(token.Issuer, token.Subject), err
+}
+
+// userInfo returns the claims that an ID token of the code flow may leave out (OpenID Connect Core, section 5.4).
+// Nothing binds an access token to a laptop, so they count only if they are about the ID token's subject.
+func (t *tokens) userInfo(ctx context.Context, provider *oidc.Provider, access, subject string) (claims map[string]any, err error) {
+	info, err := provider.UserInfo(oidc.ClientContext(ctx, t.client), oauth2.StaticTokenSource(&oauth2.Token{AccessToken: access}))
+	switch {
+	case err != nil && strings.HasPrefix(err.Error(), "401 "): // The library has no type for it.
+		return nil, fmt.Errorf("%w: the identity provider no longer takes its access token, so sign on again", errToken)
+	case err != nil:
+		return nil, fmt.Errorf("%w: UserInfo: %.300s", errProvider, err.Error())
+	case info.Subject != subject:
+		return nil, fmt.Errorf("%w: its two tokens are of different people", errToken)
+	}
+	return claims, info.Claims(&claims)
+}
+
+// hasName reports whether some claims say all that name needs, for better or worse.
+func (p Provider) hasName(claims map[string]any) bool {
+	return claims[p.Claim] != nil && (p.Claim != EmailClaim || claims["email_verified"] != nil)
 }
 
 func (p Provider) name(claims map[string]any) (string, error) {
@@ -115,6 +160,8 @@ func (p Provider) name(claims map[string]any) (string, error) {
 	switch verified := claims["email_verified"]; {
 	case org.CheckName(name) != nil || name != strings.TrimSpace(name):
 		return "", fmt.Errorf("%w: its token has no usable name in the claim %q, so tell your helpdesk", errToken, p.Claim)
+	case !p.hasName(claims):
+		return "", fmt.Errorf("%w: the identity provider does not say whether it has verified the address %s, so tell your helpdesk that sign-on needs --oidc-claim", errToken, name)
 	case p.Claim == EmailClaim && verified != any(true) && verified != any("true"):
 		return "", fmt.Errorf("%w: the identity provider has not verified the address %s", errToken, name)
 	case len(p.Domains) > 0 && !slices.ContainsFunc(p.Domains, func(d string) bool { return len(d) == len(domain) && strings.EqualFold(d, domain) }):

@@ -15,6 +15,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc/oidctest"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/shell/signon"
 )
 
 // An issuer publishes one signing key at a time.
@@ -45,7 +46,7 @@ func (i *issuer) rotate(id string) func(audience ...string) string {
 
 func (i *issuer) expect(t *testing.T, token string, want error) {
 	t.Helper()
-	if _, _, err := i.user(t.Context(), token, "n"); !errors.Is(err, want) {
+	if _, _, err := i.user(t.Context(), signon.Tokens{ID: token}, "n"); !errors.Is(err, want) {
 		t.Errorf("got %v, want %v", err, want)
 	}
 }

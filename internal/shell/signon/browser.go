@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -38,7 +40,7 @@ func Discover(ctx context.Context, client *http.Client, issuer string) (*oidc.Pr
 	}
 	var addresses oidc.ProviderConfig
 	err = provider.Claims(&addresses)
-	return provider, cmp.Or(err, CheckURL(addresses.AuthURL), CheckURL(addresses.TokenURL), CheckURL(addresses.JWKSURL))
+	return provider, cmp.Or(err, CheckURL(addresses.AuthURL), CheckURL(addresses.TokenURL), CheckURL(addresses.JWKSURL), CheckURL(cmp.Or(addresses.UserInfoURL, issuer)))
 }
 
 // Prove has the user sign on, and keeps a token that is bound to a founder's keys.
@@ -52,13 +54,8 @@ func (s *Session) Prove(ctx context.Context, f circle.Founder, browse func(url s
 	if err != nil {
 		return fmt.Errorf("the browser cannot be listened for, so close the program that uses that port, such as another sign-on: %w", err)
 	}
-	config := oauth2.Config{
-		ClientID: s.terms.ClientID, Endpoint: provider.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "email", "profile"},
-		RedirectURL: "http://" + listener.Addr().String() + redirectPath,
-	}
-	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
-	state, verifier := rand.Text(), oauth2.GenerateVerifier()
-	address := config.AuthCodeURL(state, oauth2.S256ChallengeOption(verifier), oidc.Nonce(Nonce(org.Key(s.terms.Root), f)))
+	state, grant := rand.Text(), Grant{Verifier: oauth2.GenerateVerifier(), Port: listener.Addr().(*net.TCPAddr).AddrPort().Port()}
+	address := grant.config(provider, s.terms.ClientID).AuthCodeURL(state, oauth2.S256ChallengeOption(grant.Verifier), oidc.Nonce(Nonce(org.Key(s.terms.Root), f)))
 	reply, err := awaitRedirect(ctx, listener, state, func() error { return browse(address) })
 	switch {
 	case err != nil:
@@ -68,13 +65,33 @@ func (s *Session) Prove(ctx context.Context, f circle.Founder, browse func(url s
 	case reply.Has("error"):
 		return fmt.Errorf("the identity provider refused the sign-on: %.300s", text.Safe(cmp.Or(reply.Get("error_description"), reply.Get("error"))))
 	}
-	tokens, err := config.Exchange(oidc.ClientContext(ctx, s.client), reply.Get("code"), oauth2.VerifierOption(verifier))
-	if err != nil {
-		return fmt.Errorf("the identity provider gave no token: %.300s", text.Safe(err.Error()))
+	s.founder, grant.Code = f, reply.Get("code")
+	if s.terms.Redeems {
+		return s.call(ctx, http.MethodPost, TokensPath, must.Get(json.Marshal(grant)), &s.tokens)
 	}
-	s.founder = f
-	s.token, _ = tokens.Extra("id_token").(string) // The server refuses an empty one.
-	return nil
+	s.tokens, err = grant.Redeem(oidc.ClientContext(ctx, s.client), provider, s.terms.ClientID, "")
+	return err
+}
+
+func (g Grant) config(provider *oidc.Provider, clientID string) *oauth2.Config {
+	return &oauth2.Config{
+		ClientID: clientID, Endpoint: provider.Endpoint(), Scopes: []string{oidc.ScopeOpenID, "email", "profile"},
+		RedirectURL: fmt.Sprint("http://127.0.0.1:", g.Port, redirectPath),
+	}
+}
+
+// Redeem asks the provider for the tokens. The secret may be empty.
+func (g Grant) Redeem(ctx context.Context, provider *oidc.Provider, clientID, secret string) (Tokens, error) {
+	config := g.config(provider, clientID)
+	if config.ClientSecret = secret; secret == "" {
+		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	}
+	tokens, err := config.Exchange(ctx, g.Code, oauth2.VerifierOption(g.Verifier))
+	if err != nil {
+		return Tokens{}, fmt.Errorf("the identity provider gave no token: %.300s", text.Safe(err.Error()))
+	}
+	id, _ := tokens.Extra("id_token").(string) // The server refuses an empty one.
+	return Tokens{ID: id, Access: tokens.AccessToken}, nil
 }
 
 // awaitRedirect returns the query of the first request that has the state, and closes the listener.

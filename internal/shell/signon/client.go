@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/link"
 )
 
 const (
@@ -26,7 +27,9 @@ const (
 
 // NewHTTPClient returns a client that follows no redirect, which could send a token elsewhere.
 func NewHTTPClient() *http.Client {
-	return &http.Client{Timeout: callWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	link.SpareProxyPassword(transport)
+	return &http.Client{Transport: transport, Timeout: callWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 
 // A Session is one sign-on. Its methods are called in the order Prove, Offer, Found.
@@ -35,7 +38,7 @@ type Session struct {
 	server  string
 	terms   Terms
 	founder circle.Founder
-	token   string
+	tokens  Tokens
 }
 
 // Begin asks a server for its terms. The host may have a port, and https:// before it.
@@ -84,7 +87,7 @@ func (s *Session) call(ctx context.Context, method, path string, body []byte, an
 }
 
 func (s *Session) post(ctx context.Context, path string, record []byte) (answer Answer, err error) {
-	err = s.call(ctx, http.MethodPost, path, must.Get(json.Marshal(NewRequest(s.token, s.founder, record))), &answer)
+	err = s.call(ctx, http.MethodPost, path, must.Get(json.Marshal(NewRequest(s.tokens, s.founder, record))), &answer)
 	return answer, err
 }
 

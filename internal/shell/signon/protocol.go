@@ -15,9 +15,10 @@ import (
 	"lockbox/internal/rules/org"
 )
 
-// The server's paths. The first takes a GET, and the others a POST of a Request.
+// The server's paths. The first takes a GET, the second a POST of a Grant, and the others a POST of a Request.
 const (
 	TermsPath   = "/sign-on"
+	TokensPath  = "/sign-on/tokens"
 	OfferPath   = "/sign-on/offer"
 	FoundPath   = "/sign-on/found"
 	RetractPath = "/sign-on/retract"
@@ -29,11 +30,26 @@ type Terms struct {
 	Issuer   string `json:"issuer"`
 	ClientID string `json:"client_id"`
 	Port     uint16 `json:"port"` // of the redirect, or 0 for any
+	// Redeems says that the provider wants a client secret, so the server, which has that, redeems the code.
+	Redeems bool `json:"redeems,omitempty"`
+}
+
+// A Grant is what the provider gives tokens for.
+type Grant struct {
+	Code     string `json:"code"`
+	Verifier string `json:"verifier"`
+	Port     uint16 `json:"port"` // of the redirect
+}
+
+// Tokens are a provider's word for a person.
+type Tokens struct {
+	ID     string `json:"token"`
+	Access string `json:"access,omitempty"` // for the claims that only UserInfo gives
 }
 
 // A Request has an ID token, and the public keys to which it is bound.
 type Request struct {
-	Token  string `json:"token"`
+	Tokens
 	Device []byte `json:"device"`
 	Owner  []byte `json:"owner"`
 	KEM    []byte `json:"kem"`
@@ -57,8 +73,8 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Message }
 
 // NewRequest is the reverse of Founder.
-func NewRequest(token string, f circle.Founder, record []byte) Request {
-	return Request{Token: token, Device: f.Device[:], Owner: f.Owner[:], KEM: f.KEM, Name: f.Name, Record: record}
+func NewRequest(tokens Tokens, f circle.Founder, record []byte) Request {
+	return Request{Tokens: tokens, Device: f.Device[:], Owner: f.Owner[:], KEM: f.KEM, Name: f.Name, Record: record}
 }
 
 // Founder checks the sizes of a request's keys.

@@ -12,7 +12,7 @@ import (
 // FuzzRequest checks that a request has a given founder's nonce only if it names that founder.
 func FuzzRequest(f *testing.F) {
 	known := circle.Founder{Device: circle.DeviceID{1}, Owner: org.Key{2}, Name: "laptop", KEM: make([]byte, circle.KEMSize)}
-	encode := func(f circle.Founder) string { return string(must.Get(json.Marshal(NewRequest("", f, nil)))) }
+	encode := func(f circle.Founder) string { return string(must.Get(json.Marshal(NewRequest(Tokens{}, f, nil)))) }
 	f.Add(encode(known))
 	f.Fuzz(func(t *testing.T, body string) {
 		var r Request

@@ -19,7 +19,7 @@ import (
 	"lockbox/test/provider"
 )
 
-func (c *company) token(issuer, client, login, nonce string) string {
+func (c *company) token(issuer, client, login, nonce string) signon.Tokens {
 	codes := make(chan string, 1)
 	back := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { codes <- r.FormValue("code") }))
 	defer back.Close()
@@ -27,7 +27,8 @@ func (c *company) token(issuer, client, login, nonce string) string {
 	endpoint.AuthStyle = oauth2.AuthStyleInParams
 	config, verifier := oauth2.Config{ClientID: client, Endpoint: endpoint, RedirectURL: back.URL + "/signed-on", Scopes: []string{"openid", "email"}}, oauth2.GenerateVerifier()
 	c.check(provider.LogIn(config.AuthCodeURL("state", oauth2.S256ChallengeOption(verifier), oauth2.SetAuthURLParam("nonce", nonce)), login))
-	return must.Get(config.Exchange(c.t.Context(), <-codes, oauth2.VerifierOption(verifier))).Extra("id_token").(string)
+	given := must.Get(config.Exchange(c.t.Context(), <-codes, oauth2.VerifierOption(verifier)))
+	return signon.Tokens{ID: given.Extra("id_token").(string), Access: given.AccessToken}
 }
 
 func TestABadTokenChangesNothing(t *testing.T) {
@@ -35,11 +36,11 @@ func TestABadTokenChangesNothing(t *testing.T) {
 	var terms signon.Terms
 	_, body := c.server.Call("", http.MethodGet, signon.TermsPath, "")
 	c.check(json.Unmarshal([]byte(body), &terms))
-	post := func(path, token string, record []byte) (int, string) {
+	post := func(path string, token signon.Tokens, record []byte) (int, string) {
 		return c.server.Call("", http.MethodPost, path, string(must.Get(json.Marshal(signon.NewRequest(token, laptop.Founder, record)))))
 	}
 	nonce := signon.Nonce(org.Key(terms.Root), laptop.Founder)
-	issue := func(login, nonce string) string { return c.token(c.issuer, provider.Client, login, nonce) }
+	issue := func(login, nonce string) signon.Tokens { return c.token(c.issuer, provider.Client, login, nonce) }
 	good, expired := issue(ann, nonce), issue("expired@example.com", nonce)
 	var offer signon.Answer
 	_, body = post(signon.OfferPath, good, nil)
@@ -53,12 +54,19 @@ func TestABadTokenChangesNothing(t *testing.T) {
 		}
 		return nil
 	})
-	parts, bobs := strings.Split(good, "."), strings.Split(issue("bob@example.com", nonce), ".")
+	bob := issue("bob@example.com", nonce)
+	parts, bobs := strings.Split(good.ID, "."), strings.Split(bob.ID, ".")
 	unsigned := base64.RawURLEncoding.EncodeToString([]byte(`{"alg":"none"}`)) + "." + parts[1] + "."
-	for _, bad := range [][2]string{
-		{"", "not valid here"},
-		{unsigned, "not valid here"},
-		{parts[0] + "." + parts[1] + "." + bobs[2], "not valid here"},
+	for _, bad := range []struct {
+		token signon.Tokens
+		want  string
+	}{
+		{signon.Tokens{}, "not valid here"},
+		{signon.Tokens{ID: unsigned, Access: good.Access}, "not valid here"},
+		{signon.Tokens{ID: parts[0] + "." + parts[1] + "." + bobs[2], Access: good.Access}, "not valid here"},
+		{signon.Tokens{ID: bob.ID, Access: good.Access}, "different people"},
+		{signon.Tokens{ID: good.ID, Access: "made-up"}, "no longer takes its access token"},
+		{signon.Tokens{ID: good.ID}, "no usable name"},
 		{c.token(provider.Start(t), provider.Client, ann, nonce), "not valid here"},
 		{c.token(c.issuer, "other", ann, nonce), "audience"},
 		{expired, "has expired"},
@@ -69,8 +77,8 @@ func TestABadTokenChangesNothing(t *testing.T) {
 		{issue("ann\a@example.com", nonce), "no usable name"},
 	} {
 		for _, path := range []string{signon.OfferPath, signon.FoundPath, signon.RetractPath} {
-			if status, body := post(path, bad[0], draft.Marshal()); status != http.StatusUnauthorized || !strings.Contains(body, bad[1]) {
-				t.Errorf("%s: got %d %s, want %q", path, status, body, bad[1])
+			if status, body := post(path, bad.token, draft.Marshal()); status != http.StatusUnauthorized || !strings.Contains(body, bad.want) {
+				t.Errorf("%s: got %d %s, want %q", path, status, body, bad.want)
 			}
 		}
 	}
@@ -93,4 +101,23 @@ func TestABadTokenChangesNothing(t *testing.T) {
 		t.Errorf("a replay got %s", body)
 	}
 	c.wantMembers(ann)
+}
+
+func TestAProviderThatWantsAClientSecret(t *testing.T) {
+	c := newCompany(t, 1)
+	for _, client := range []struct{ id, secret, refusal string }{
+		{"basic", "wrong", "invalid_client"},
+		{"basic", provider.Secret + "\n", ""},
+		{"post", "\ufeff" + provider.Secret + "\r\n", ""},
+	} {
+		c.server.Stop()
+		c.server = c.server.ServeAPI("--oidc-issuer", c.issuer, "--oidc-domain", "example.com", "--oidc-client", client.id, "--oidc-secret-file", c.WriteFile("secret", client.secret))
+		if _, terms := c.server.Call("", http.MethodGet, signon.TermsPath, ""); strings.Contains(terms, "s3cret") {
+			t.Errorf("the terms show the secret: %s", terms)
+		}
+		result := c.try(c.laptop(client.id+client.refusal), client.id+"@example.com")
+		if (result.Status == 0) != (client.refusal == "") || !strings.Contains(result.Stdout+result.Stderr, client.refusal) {
+			t.Errorf("%+v: got %+v", client, result)
+		}
+	}
 }
