@@ -13,7 +13,8 @@ import (
 // Nothing is ever said in protocol 1 unasked, since the peer may have been upgraded meanwhile.
 
 func (s *Session) outdated() bool {
-	return s.theirs != nil && (s.theirs.Outdated || s.theirs.Before04 && slices.Contains(s.r.peers.named, s.peer))
+	// Release 0.3.1 takes a standby for a member, and would want wraps for it.
+	return s.theirs != nil && (s.theirs.Outdated || s.theirs.Before04 && (slices.Contains(s.r.peers.named, s.peer) || s.r.log.HasStandby()))
 }
 
 // HubNamesOutdated takes a hub's word on which members are too old to sync. Only a hub can tell
@@ -40,7 +41,11 @@ func (r *Replica) HubNamesOutdated(members []circle.DeviceID) {
 // outdatedMembers returns those that have shown themselves to be outdated, or that a hub has named.
 func (r *Replica) outdatedMembers() []circle.DeviceID {
 	all := slices.Clone(r.peers.outdated)
-	for _, id := range r.peers.named {
+	others := r.peers.named
+	if r.log.HasStandby() {
+		others = slices.Concat(others, r.peers.before04)
+	}
+	for _, id := range others {
 		if r.log.Live(id) && !slices.Contains(all, id) {
 			all = append(all, id)
 		}
@@ -70,7 +75,10 @@ func (s *Session) noteProtocol(h *protocol.Hello) {
 	if h.Outdated && log.Live(s.peer) {
 		p.outdated = append(p.outdated, s.peer)
 	}
-	if !h.Before04 {
+	p.before04 = slices.DeleteFunc(p.before04, func(old circle.DeviceID) bool { return old == s.peer || !log.Live(old) })
+	if h.Before04 {
+		p.before04 = append(p.before04, s.peer)
+	} else {
 		p.named = slices.DeleteFunc(p.named, func(old circle.DeviceID) bool { return old == s.peer })
 	}
 	p.takeFirst(s.peer)

@@ -21,6 +21,8 @@ type peers struct {
 	outdated []circle.DeviceID
 	// named has those that a hub calls too old to sync.
 	named []circle.DeviceID
+	// before04 has those whose last hello was of 0.3.1 or earlier.
+	before04 []circle.DeviceID
 	// first has the devices, members or not, that spoke protocol 1 in their last session.
 	first []circle.DeviceID
 

@@ -81,6 +81,8 @@ type Status struct {
 	Outdated []circle.DeviceID
 	// Unasked has the members that have yet to answer, while the device may lack something.
 	Unasked []circle.DeviceID
+	// AwaitsFolder says that a rescue has admitted the device, and nothing has filled it yet.
+	AwaitsFolder bool
 	// LastHeard is when a member last sent a frame in this run.
 	LastHeard                time.Time
 	BytesSent, BytesReceived int64
@@ -192,7 +194,7 @@ func (r *Replica) status() Status {
 	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
 		s.State = device.State.String()
 	}
-	s.Peers = r.peerStatuses()
+	s.Peers, s.AwaitsFolder = r.peerStatuses(), c.AwaitsFolder(h)
 	return s
 }
 

@@ -69,7 +69,7 @@ func loneForks(records []*circle.Record) (forks int) {
 		for _, parent := range r.Parents {
 			bits.Or(bits, past[parent])
 		}
-		if past[r.ID] = bits; r.Kind == circle.Join {
+		if past[r.ID] = bits; r.Kind == circle.Join && !r.ForStandby() {
 			joins = append(joins, i)
 		}
 	}
@@ -78,7 +78,7 @@ func loneForks(records []*circle.Record) (forks int) {
 		members := map[circle.DeviceID]bool{}
 		for j, r := range records[:i] {
 			switch {
-			case !knows(i, j):
+			case !knows(i, j), r.ForStandby():
 			case r.Kind == circle.Found, r.Kind == circle.Join:
 				members[r.Subject] = true
 			default:

@@ -113,7 +113,7 @@ func (m *Machine) endRefill(h *Holdings, s *Scene, unasked []circle.DeviceID) Du
 	if m.Filled {
 		return 0
 	}
-	exhausted := s.Member && len(unasked) == 0 && !s.Probing()
+	exhausted := s.Member && len(unasked) == 0 && !s.Probing() && !m.unwitnessed(h, s)
 	if s.Pulling || s.Full || h.Staging || !exhausted && !m.vouchedFor(h, s, unasked) {
 		return 0
 	}
@@ -121,7 +121,7 @@ func (m *Machine) endRefill(h *Holdings, s *Scene, unasked []circle.DeviceID) Du
 	m.Forfeit(h, m.Gone.Intersect(m.Shared).Minus(m.Saved).Minus(m.Mended).Minus(h.headers()))
 	m.owed = h.Log.Frontier.Dots()
 	// Nothing can have been synced before a circle's second device had it.
-	if !m.Joined || len(h.Members.Devices()) > 2 {
+	if !m.Joined || len(h.Members.Machines()) > 2 {
 		m.gathering = true
 		m.Suspect(h, h.own(h.waiting()).Union(m.Firm))
 	}

@@ -34,6 +34,9 @@ func ParseDraft(data []byte) (*Draft, error) {
 // ID returns the id that the record will have.
 func (d *Draft) ID() RecordID { return hashBody(d.encode()) }
 
+// Needs reports whether a key is one that the Body names.
+func (d *Draft) Needs(key org.Key) bool { return slices.Contains(d.signers(), key) }
+
 // Sign adds signatures. Each key must be one that the Body names.
 func (d *Draft) Sign(keys ...ed25519.PrivateKey) error {
 	signers, id := d.signers(), d.ID()

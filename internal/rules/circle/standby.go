@@ -90,3 +90,19 @@ func (l *Log) AdmittedSince(lost DeviceID, late func(join *Record) bool) []Devic
 	}
 	return l.devicesThat(func(d Device) bool { return suspect[d.ID] && d.State != Evicted })
 }
+
+// Rescued reports whether a standby admitted a device, or its sponsor, and so on back.
+func (l *Log) Rescued(id DeviceID) bool {
+	for range l.devices { // Two devices can each have admitted the other again.
+		d, known := l.Device(id)
+		if id = d.Sponsor; !known || d.Standby {
+			return known
+		}
+	}
+	return false
+}
+
+// HasStandby reports whether any is live.
+func (l *Log) HasStandby() bool {
+	return slices.ContainsFunc(l.devices, func(d Device) bool { return d.State == Standby })
+}

@@ -42,7 +42,7 @@ func draftKeys(keys *identity.Keys) (all [][]byte) {
 // isAlone reports whether the home's circle has never had another device.
 func (h *home) isAlone(keys *identity.Keys) bool {
 	log, err := sidecar.ReadLogs(h.Disk, keys.Tenure, keys.Circle)
-	return err == nil && len(log.Devices()) == 1
+	return err == nil && len(log.Machines()) == 1
 }
 
 // distrustDrafts is for a join that keeps the key, and so has no drafts for resealLocal to mark.

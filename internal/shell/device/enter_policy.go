@@ -29,6 +29,8 @@ type entrance struct {
 	now    func() time.Time
 	hubs   unlock.Hubs
 	policy *org.Notice // nil if none is known
+	// unheard says that too few keepers answered.
+	unheard bool
 
 	depositor unlock.Depositor
 	reserved  []org.Key // the keepers that took their pieces early, if enough did
@@ -54,6 +56,7 @@ func (h *home) approach(ctx context.Context, list *org.HubList, who share.Home, 
 	case knownOn && e.policy == nil:
 		return e, errors.New("the hubs have lost the organisation's unlock policy: ask an admin to run `lockbox admin refill`")
 	}
+	e.unheard = err != nil
 	return e, ctx.Err()
 }
 

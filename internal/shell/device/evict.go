@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/stakes"
+	"lockbox/internal/rules/standby"
 )
 
 // gatherWait bounds the search for a newer log, which must never hold up an
@@ -79,8 +81,14 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	} else if o.d.replica.Unheard(target) {
 		p.add("This device has not heard what %s holds, so some files may be on that device alone.", text.Safe(p.Target.Name))
 	}
-	p.Effects = effects(remaining, o.d.latch.NeedsHub())
+	p.Effects = effects(remaining, o.d.latch.NeedsHub(), len(s.Log.Serving()) > 0)
 	p.warn(o.d.id, risk, o.d.home.Now())
+	word, _ := o.d.keepersWord()
+	for _, d := range s.Log.Standbys() {
+		if made := cmp.Or(lodged(s.Log, word)[d.ID], s.Log.Joined(d.ID)); d.Sponsor == target && target != o.d.id {
+			p.add("%s made the standby on %s. If it was lost by then, a thief has your phrase: run `lockbox phrase` next.", risk.Name, text.Time(made.Local()))
+		}
+	}
 	return p, nil
 }
 
@@ -96,8 +104,13 @@ func (o *Owner) stakesOf(log *circle.Log, target circle.DeviceID, ignored, remai
 	return e
 }
 
-func effects(remaining int, hubPolicy bool) []string {
-	if remaining == 0 {
+func effects(remaining int, hubPolicy, rescuable bool) []string {
+	if remaining == 0 && rescuable {
+		return []string{
+			"This device stops serving the folder, and no other is left. Only `lockbox rescue` can add one.",
+			"The files whose content is on it stay there. `lockbox export` gets them out.",
+		}
+	} else if remaining == 0 {
 		return []string{
 			"Your circle ends, and this device stops serving the folder. No device is left to add another.",
 			"The files whose content is on it stay there. `lockbox export` gets them out, and `lockbox init --new-circle` starts again with them.",
@@ -178,6 +191,11 @@ func (p *EvictionPlan) warn(self circle.DeviceID, risk stakes.Eviction, now time
 // network. For a device that is evicted already it signs nothing, and succeeds only
 // if it can tell that the device has not joined again.
 func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string) (Change, error) {
+	return o.EvictLost(ctx, target, time.Time{}, phrase)
+}
+
+// EvictLost is Evict, and with a time also evicts each key that the device has admitted since, directly or not.
+func (o *Owner) EvictLost(ctx context.Context, target circle.DeviceID, since time.Time, phrase string) (Change, error) {
 	by, err := o.signers.Authority(phrase, o.d.home.Rand)
 	if err != nil {
 		return Change{}, err
@@ -187,21 +205,37 @@ func (o *Owner) Evict(ctx context.Context, target circle.DeviceID, phrase string
 	if err != nil {
 		return Change{}, err
 	}
-	if dev, _ := o.d.Log().Device(target); dev.State == circle.Evicted {
+	if dev, _ := o.d.Log().Device(target); dev.State == circle.Evicted || !since.IsZero() {
 		o.gather(ctx)
 	}
 	log := o.d.Log()
-	if dev, _ := log.Device(target); dev.State == circle.Evicted {
+	suspects := o.suspects(log, target, since)
+	targets := slices.Clone(suspects) // The device comes last, since it may be this one.
+	if dev, _ := log.Device(target); dev.State != circle.Evicted {
+		targets = append(targets, circle.Device{ID: target})
+	} else if len(suspects) == 0 {
 		return o.stillEvicted(ctx, log, target)
 	}
-	draft, err := log.Evict(target, o.d.id, owner)
+	after, err := o.d.home.evictAll(log, targets, member, owner, by)
 	if err == nil {
-		err = o.record(draft, member, by)
+		err = o.store(after.Since(log.Heads()))
 	}
 	if err != nil {
 		return Change{}, err
 	}
-	return o.spread(ctx), nil
+	change := o.spread(ctx)
+	change.Also, change.PhraseKnown = suspects, standby.PhraseKnown(log, suspects)
+	return change, nil
+}
+
+// suspects returns the keys other than this device's that go with one which was lost at some time, if that is given.
+func (o *Owner) suspects(log *circle.Log, lost circle.DeviceID, since time.Time) []circle.Device {
+	if since.IsZero() {
+		return nil
+	}
+	word, _ := o.d.keepersWord()
+	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word)}
+	return slices.DeleteFunc(loss.Suspects(log), func(d circle.Device) bool { return d.ID == o.d.id })
 }
 
 // stillEvicted succeeds if a hub, or else every other member, has the same log.

@@ -92,7 +92,7 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 		}
 		draft, err := o.d.Log().Leave(o.d.id)
 		if err == nil {
-			err = o.sign(draft, key, nil)
+			err = o.d.home.sign(draft, key, nil)
 		}
 		if err != nil {
 			return err

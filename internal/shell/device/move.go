@@ -73,7 +73,7 @@ func (h *home) confirmLacks(keys *identity.Keys) error {
 // confirmUncollected speaks for the depot, which a stopped device cannot ask.
 func (h *home) confirmUncollected(log *circle.Log, self circle.DeviceID) error {
 	adopted, _ := Adoption(h.Disk) // One that does not parse names no hub to collect from.
-	if log.Enrolment() == nil && (adopted == nil || adopted.Hub.Addr == "") || !log.Live(self) || len(log.Devices()) < 2 {
+	if log.Enrolment() == nil && (adopted == nil || adopted.Hub.Addr == "") || !log.Live(self) || len(log.Machines()) < 2 {
 		return nil
 	}
 	return h.Confirm("Changes that wait for this device in the depot will be lost to the new circle. " +

@@ -35,6 +35,11 @@ type Change struct {
 	Hub bool
 	// Already says that the log had the change, so that nothing was signed.
 	Already bool
+	// Also has the keys that were evicted along with a lost device, and PhraseKnown says that they were admitted with today's phrase.
+	Also        []circle.Device
+	PhraseKnown bool
+	// NoStandby says why a new phrase has left the circle without the standby that it had.
+	NoStandby error
 }
 
 // Owner signs the changes of membership that a device's owner asks for, and sees them
@@ -152,8 +157,8 @@ func (o *Owner) Invite(phrase string) (string, error) {
 }
 
 // sign dates a draft and signs it. by is nil if it needs no owner.
-func (o *Owner) sign(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
-	draft.Stamp(o.d.home.Now())
+func (h *home) sign(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
+	draft.Stamp(h.Now())
 	if err := draft.Sign(member); err != nil || by == nil {
 		return err
 	}
@@ -162,11 +167,16 @@ func (o *Owner) sign(draft *circle.Draft, member ed25519.PrivateKey, by signer.A
 
 // record signs a draft, and returns once this device has seen it.
 func (o *Owner) record(draft *circle.Draft, member ed25519.PrivateKey, by signer.Authority) error {
-	if err := o.sign(draft, member, by); err != nil {
+	if err := o.d.home.sign(draft, member, by); err != nil {
 		return err
 	}
+	return o.store([][]byte{draft.Marshal()})
+}
+
+// store returns once this device has seen some records.
+func (o *Owner) store(records [][]byte) error {
 	o.company.Store(&company{o.d.connected(), time.Now().Add(returnWait)})
-	return o.d.replica.Merge([][]byte{draft.Marshal()})
+	return o.d.replica.Merge(records)
 }
 
 // spread waits a moment for the log to reach those who are online, and reports

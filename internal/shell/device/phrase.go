@@ -37,6 +37,11 @@ type Proposal struct {
 // ProposePhrase gathers the newest log in reach, and makes a new owner phrase. Nothing
 // changes until it is confirmed. Only the latest proposal stands.
 func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error) {
+	return o.propose(ctx, old, false)
+}
+
+// propose also evicts the standbys, which the old phrase gives. It makes another if there were any, or wantStandby is set.
+func (o *Owner) propose(ctx context.Context, old string, wantStandby bool) (Proposal, error) {
 	by, err := o.signers.Authority(old, o.d.home.Rand)
 	if err != nil {
 		return Proposal{}, err
@@ -50,6 +55,16 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 	member, err := o.signingKey(log)
 	if err != nil {
 		return Proposal{}, err
+	}
+	before := log
+	if log.HasStandby() {
+		_, owner, err := o.authority(log, by)
+		if err == nil {
+			log, err = o.d.home.evictAll(log, log.Standbys(), member, owner, by)
+		}
+		if err != nil {
+			return Proposal{}, err
+		}
 	}
 	drafter, err := o.phraseDrafter(log, by)
 	if err != nil {
@@ -67,12 +82,19 @@ func (o *Owner) ProposePhrase(ctx context.Context, old string) (Proposal, error)
 	}
 	draft, err := drafter(next)
 	if err == nil {
-		err = o.sign(draft, member, by)
+		err = o.d.home.sign(draft, member, by)
+	}
+	if err == nil {
+		log, err = log.Add(draft)
 	}
 	if err != nil {
 		return Proposal{}, err
 	}
-	o.pending.Store(&pendingPhrase{draft, log.Epoch(), adopted})
+	pending := &pendingPhrase{id: draft.ID(), records: log.Since(before.Heads()), epoch: before.Epoch(), adopted: adopted}
+	if wantStandby || before.HasStandby() {
+		pending.standby, pending.noStandby = o.draftStandby(ctx, log, next, by)
+	}
+	o.pending.Store(pending)
 	p := Proposal{Phrase: phrase, ID: draft.ID().String()}
 	if unheard := o.unheard(heard); len(unheard) > 0 {
 		p.Alone = len(heard.Holders) == 0
@@ -108,24 +130,37 @@ func (o *Owner) phraseDrafter(log *circle.Log, by signer.Authority) (func(next o
 
 // A pendingPhrase is a signed change of phrase, and the log that it follows.
 type pendingPhrase struct {
-	draft *circle.Draft
-	epoch circle.Epoch
+	id circle.RecordID
+	// records has the evictions of the standbys, and then the change.
+	records [][]byte
+	epoch   circle.Epoch
 	// adopted is the choice of a personal hub, signed again with the new phrase, or nil.
 	adopted *adoption.Adoption
+	// standby is the new phrase's, unless it is to have none, or noStandby says why it cannot.
+	standby   *newStandby
+	noStandby error
 }
 
 // ConfirmPhrase revokes the owner phrase in favour of a proposed one. It refuses if
 // the log has grown since, because a record beside a change of phrase can be void.
 func (o *Owner) ConfirmPhrase(ctx context.Context, id string) (Change, error) {
 	p := o.pending.Load()
-	if p == nil || p.draft.ID().String() != id || p.epoch != o.d.Log().Epoch() || !o.pending.CompareAndSwap(p, nil) {
+	if p == nil || p.id.String() != id || p.epoch != o.d.Log().Epoch() || !o.pending.CompareAndSwap(p, nil) {
 		return Change{}, ErrNoProposal
 	}
-	if err := o.d.replica.Merge([][]byte{p.draft.Marshal()}); err != nil {
+	defer p.standby.forget()
+	if err := o.d.replica.Merge(p.records); err != nil {
 		return Change{}, err
 	}
 	o.d.adopter.hear(p.adopted.Marshal())
-	return o.spread(ctx), nil
+	if p.standby != nil { // The old phrase must not have to wait for the hubs.
+		if p.noStandby = p.standby.reserve(ctx, o.d.Log()); p.noStandby == nil {
+			p.noStandby = o.d.replica.Merge(p.standby.join)
+		}
+	}
+	change := o.spread(ctx)
+	change.NoStandby = p.noStandby
+	return change, nil
 }
 
 // ForgotPhrase leaves a request with a hub, and returns the phrase that will be
@@ -154,7 +189,7 @@ func (o *Owner) ForgotPhrase(ctx context.Context, given string) (phrase, code st
 	if err != nil {
 		return "", "", err
 	}
-	if err := o.sign(draft, member, by); err != nil {
+	if err := o.d.home.sign(draft, member, by); err != nil {
 		return "", "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)

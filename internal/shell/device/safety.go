@@ -69,6 +69,10 @@ func (d *Device) Safety() Safety {
 	if len(s.Log.Members()) > 1 || s.Log.Enrolment() != nil || d.Hub() != nil {
 		s.Untold = slices.DeleteFunc(s.Log.Revocations(told), func(r *circle.Record) bool { return r.Member != d.id || r.Cert != nil })
 	}
+	evictsDevice := func(r *circle.Record) bool {
+		subject, _ := s.Log.Device(r.Subject)
+		return r.Kind == circle.Evict && !subject.Standby
+	}
 	var absent []circle.DeviceID
 	for _, m := range s.Log.Members() {
 		if m.ID == d.id {
@@ -78,7 +82,7 @@ func (d *Device) Safety() Safety {
 		full := slices.ContainsFunc(s.Peers, func(p replica.PeerStatus) bool { return p.ID == m.ID && p.DiskFull })
 		s.Others = append(s.Others, Other{
 			ID: m.ID, Online: k.online, Heard: k.Heard,
-			Unaware:   !k.online && slices.ContainsFunc(s.Log.Revocations(k.Heads), func(r *circle.Record) bool { return r.Kind == circle.Evict }),
+			Unaware:   !k.online && slices.ContainsFunc(s.Log.Revocations(k.Heads), evictsDevice),
 			DiskFull:  full || s.UnsyncedChanges > 0 && now.Sub(k.fullAt) < fullMemory,
 			Disagrees: !k.apartSince.IsZero() && now.Sub(k.apartSince) > disagreeTime,
 			Outdated:  slices.Contains(s.Outdated, m.ID),

@@ -24,7 +24,8 @@ type Status struct {
 	// Ignored counts the files that stay on this device. Files leaves them out.
 	Ignored int
 	// Addrs is where other devices can dial this one.
-	Addrs []string
+	Addrs  []string
+	Rescue Readiness
 }
 
 // Status returns how the device stands. It counts the files that are not
@@ -32,6 +33,9 @@ type Status struct {
 func (d *Device) Status() Status {
 	s := Status{Device: d.id, Name: d.name, Ignored: d.ignored.Count()}
 	s.Log, s.Status = d.replicaStatus()
+	word, list := d.keepersWord()
+	s.Rescue = readiness(s.Log, word, list)
+	s.Rescue.AwaitsFolder = s.AwaitsFolder
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()
 		s.PeersOnline = len(d.Online())
@@ -74,12 +78,12 @@ type Info struct {
 	Heard time.Time
 }
 
-// Devices returns every device in the log, members first and then by name.
+// Devices returns every device in the log, members first and then by name. A standby is none.
 func (d *Device) Devices() []Info {
 	log, online := d.Log(), d.connected()
 	known := d.observe(d.replicaStatus())
 	var all []Info
-	for _, dev := range log.Devices() {
+	for _, dev := range log.Machines() {
 		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id, known[dev.ID.String()].Heard})
 	}
 	slices.SortStableFunc(all, func(a, b Info) int { return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(a.Name, b.Name)) })
@@ -94,7 +98,7 @@ const minIDPrefix = 6
 // command meant for a lost laptop must not strike its replacement.
 func (d *Device) Find(nameOrID string) (circle.Device, error) {
 	var found []circle.Device
-	for _, dev := range d.Log().Devices() {
+	for _, dev := range d.Log().Machines() {
 		id := dev.ID.String()
 		if id == nameOrID { // a name cannot pose as another device's whole id
 			return dev, nil

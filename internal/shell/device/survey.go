@@ -36,7 +36,7 @@ type surveyor struct {
 }
 
 func evicted(log *circle.Log) (ids []circle.DeviceID) {
-	for _, dev := range log.Devices() {
+	for _, dev := range log.Machines() {
 		if dev.State == circle.Evicted {
 			ids = append(ids, dev.ID)
 		}

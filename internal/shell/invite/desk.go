@@ -123,7 +123,9 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 			o.Terms = d.Terms(peer)
 			o.Pass = o.Terms.Pass
 		}
-		if d.Log().HasRivalPhrase() {
+		if d.Log().HasStandby() {
+			o.Refusal, o.Draft, o.StandbyDraft = refusalOf(errFailed), nil, o.Draft
+		} else if d.Log().HasRivalPhrase() {
 			o.Draft, o.NewDraft = []byte(tooNew), o.Draft
 		}
 	}
@@ -131,7 +133,9 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 		return err
 	}
 	var signed consent
-	if err := receive(c, &signed, maxRequest); err != nil {
+	if err := receive(c, &signed, maxRequest); err != nil && o.StandbyDraft != nil {
+		return fmt.Errorf("if the new device runs Lockbox 0.3.1 or earlier, upgrade it, since this circle has a standby: %w", err)
+	} else if err != nil {
 		return err
 	}
 	if err := d.admit(v, draft, signed, peer); err != nil {

@@ -52,6 +52,9 @@ type offer struct {
 	Adoption []byte
 	// NewDraft takes the place of Draft if 0.2.1 could not read the log. Draft is then tooNew.
 	NewDraft []byte
+	// StandbyDraft takes the place of both in a circle with a standby, beside which 0.3.1 could not sync.
+	// Refusal is then set, for that release alone.
+	StandbyDraft []byte
 }
 
 // tooNew is a record of a later version. An earlier release refuses it, before it is admitted.
@@ -64,8 +67,15 @@ func (o offer) draft() []byte {
 	return o.Draft
 }
 
-func (o offer) MarshalCBOR() ([]byte, error)     { return tuple.Marshal(&o, 2) }
-func (o *offer) UnmarshalCBOR(data []byte) error { return tuple.Unmarshal(data, o, 2) }
+func (o offer) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&o, 2) }
+
+func (o *offer) UnmarshalCBOR(data []byte) error {
+	err := tuple.Unmarshal(data, o, 2)
+	if len(o.StandbyDraft) > 0 {
+		o.Refusal, o.Draft, o.StandbyDraft = 0, o.StandbyDraft, nil
+	}
+	return err
+}
 
 // Terms is what a newcomer to an organisation must know before it stores its keys.
 type Terms struct {

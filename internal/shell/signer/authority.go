@@ -1,19 +1,22 @@
 // Package signer keeps the owner phrase out of a device's memory, where Go could never erase it.
 //
 // The device starts a short-lived process, which makes a key pair. A client seals the phrase to
-// that, so the device passes on only ciphertext. The process signs one record and ends.
+// that, so the device passes on only ciphertext. The process signs the records of one command, and ends.
 package signer
 
 import (
 	"crypto/ed25519"
 	"io"
+	"slices"
 
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
 )
 
-// An Authority signs one record for a circle's owner. It is not safe for concurrent use.
+// An Authority signs for a circle's owner. It is not safe for concurrent use.
 type Authority interface {
 	// Key returns the owner key that the phrase gives.
 	Key() (org.Key, error)
@@ -21,19 +24,39 @@ type Authority interface {
 	Keys() ([]org.Key, error)
 	// Successor makes a new phrase, and returns it in the form in which the first was given.
 	Successor() (key org.Key, phrase string, err error)
-	// Adopt signs a choice of hub with the key that was returned last. It must come before Sign.
+	// Adopt signs a choice of hub with the key that was returned last.
 	Adopt(adoption.Choice) (*adoption.Adoption, error)
-	// Sign adds the signatures of the keys that Key, Keys and Successor have returned.
+	// Standby derives a standby from a share and the owner key that was returned last.
+	Standby(Order) (Standby, error)
+	// SignTicket signs as the last standby.
+	SignTicket(share.Ticket) (share.Signed[share.Ticket], error)
+	// Sign adds the signatures that a draft needs of the keys that have been returned, the last standby's among them.
 	Sign(*circle.Draft) error
 	// Close forgets the keys. It may be called again.
 	Close()
 }
 
+// An Order is what a standby is made from, besides the phrase.
+type Order struct {
+	Circle      circle.ID
+	Share       share.Share
+	ChunkSecret [32]byte
+}
+
+// A Standby is the public part of one.
+type Standby struct {
+	ID  circle.DeviceID
+	KEM []byte
+	// Boxed is the chunk secret, for its ticket.
+	Boxed []byte
+}
+
 // plain is an Authority in this process.
 type plain struct {
-	phrase string
-	rand   io.Reader
-	keys   []ed25519.PrivateKey
+	phrase  string
+	rand    io.Reader
+	keys    []ed25519.PrivateKey
+	standby ed25519.PrivateKey
 }
 
 // Plain returns an Authority for a phrase that this process has already seen.
@@ -72,11 +95,25 @@ func (p *plain) Adopt(c adoption.Choice) (*adoption.Adoption, error) {
 	return c.Sign(p.keys[len(p.keys)-1])
 }
 
-func (p *plain) Sign(draft *circle.Draft) error { return draft.Sign(p.keys...) }
+func (p *plain) Standby(o Order) (Standby, error) {
+	keys := standby.Derive(p.keys[len(p.keys)-1], o.Circle, o.Share)
+	p.standby = keys.Sign
+	return Standby{keys.ID, keys.KEM.PublicKey().Bytes(), keys.Box(o.ChunkSecret)}, nil
+}
+
+func (p *plain) SignTicket(t share.Ticket) (share.Signed[share.Ticket], error) {
+	return share.Sign(t, p.standby), nil
+}
+
+func (p *plain) Sign(draft *circle.Draft) error {
+	needless := func(key ed25519.PrivateKey) bool { return key == nil || !draft.Needs(org.KeyOf(key)) }
+	return draft.Sign(slices.DeleteFunc(append(slices.Clone(p.keys), p.standby), needless)...)
+}
 
 func (p *plain) Close() {
 	for _, key := range p.keys {
 		clear(key)
 	}
-	p.phrase, p.keys = "", nil
+	clear(p.standby)
+	p.phrase, p.keys, p.standby = "", nil, nil
 }

@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 )
 
 // A request is one call of an Authority, or the sealed phrase that comes before them.
@@ -21,18 +22,21 @@ type request struct {
 	Sealed               string
 	Key, Keys, Successor bool
 	Adopt                *adoption.Choice
+	Standby              *Order
+	Ticket               *share.Ticket
 	Sign                 []byte
 }
 
 type reply struct {
-	Key    org.Key
-	Keys   []org.Key
-	Phrase string
-	Signed []byte
-	Err    string
+	Key     org.Key
+	Keys    []org.Key
+	Phrase  string
+	Standby Standby
+	Signed  []byte
+	Err     string
 }
 
-// Serve is the signer's process. It returns once it has signed a record, or its input ends.
+// Serve is the signer's process. It returns once its input ends.
 func Serve(in io.Reader, out io.Writer) error {
 	own, requests, replies := newKey(), gob.NewDecoder(in), gob.NewEncoder(out)
 	var first request
@@ -49,6 +53,8 @@ func Serve(in io.Reader, out io.Writer) error {
 		var q request
 		var a reply
 		switch err = requests.Decode(&q); {
+		case errors.Is(err, io.EOF):
+			return nil
 		case err != nil:
 			return err
 		case q.Key:
@@ -63,13 +69,17 @@ func Serve(in io.Reader, out io.Writer) error {
 			var adopted *adoption.Adoption
 			adopted, err = authority.Adopt(*q.Adopt)
 			a.Signed = adopted.Marshal()
+		case q.Standby != nil:
+			a.Standby, err = authority.Standby(*q.Standby)
+		case q.Ticket != nil:
+			a.Signed, err = authority.SignTicket(*q.Ticket)
 		default:
 			a.Signed, err = signed(q.Sign, authority)
 		}
 		if err != nil {
 			a.Err = err.Error()
 		}
-		if err := replies.Encode(a); err != nil || q.Sign != nil {
+		if err := replies.Encode(a); err != nil {
 			return err
 		}
 	}
@@ -159,6 +169,16 @@ func (p *process) Adopt(c adoption.Choice) (*adoption.Adoption, error) {
 		return nil, err
 	}
 	return adoption.Parse(a.Signed)
+}
+
+func (p *process) Standby(o Order) (Standby, error) {
+	a, err := p.ask(request{Standby: &o})
+	return a.Standby, err
+}
+
+func (p *process) SignTicket(t share.Ticket) (share.Signed[share.Ticket], error) {
+	a, err := p.ask(request{Ticket: &t})
+	return a.Signed, err
 }
 
 func (p *process) Sign(draft *circle.Draft) error {

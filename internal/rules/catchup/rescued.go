@@ -1,0 +1,25 @@
+package catchup
+
+import "slices"
+
+// A device that a member has invited is filled once every member has answered, even if none is left. One that a
+// standby has admitted may never have met a device with the folder, and would then take it to be empty.
+
+// AwaitsFolder reports whether the device came in by a rescue, and has yet to be given the folder.
+func (m *Machine) AwaitsFolder(h *Holdings) bool {
+	return !m.Filled && m.Joined && h.Members.Rescued(h.Copies.Self)
+}
+
+// unwitnessed reports whether all who have answered such a device may be as empty as it is.
+func (m *Machine) unwitnessed(h *Holdings, s *Scene) bool {
+	return m.AwaitsFolder(h) && m.witnessed == 0 && !slices.ContainsFunc(s.Sources, func(s Source) bool { return s.Sound })
+}
+
+// AcceptFolder fills such a device with what it has. It has lost nothing, so it doubts nothing.
+func (m *Machine) AcceptFolder(h *Holdings) Due {
+	if !m.AwaitsFolder(h) {
+		return 0
+	}
+	m.Filled, m.owed = true, h.Log.Frontier.Dots()
+	return Wake | Record
+}

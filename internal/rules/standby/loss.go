@@ -1,0 +1,64 @@
+package standby
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+)
+
+// A Loss is what a user and the keepers say of some devices that are gone.
+type Loss struct {
+	// Since has the time at which each was lost.
+	Since map[circle.DeviceID]time.Time
+	// Lodged has the standbys whose pieces the keepers hold, each with the time at which they got them,
+	// or zero if they have forgotten that. It is nil if the keepers have not been heard.
+	Lodged map[circle.DeviceID]time.Time
+}
+
+// Suspects returns the keys that go with the lost devices, sorted by ID: those that they have
+// admitted since, directly or not. Each shows that the phrase of its join was known.
+func (l Loss) Suspects(log *circle.Log) (found []circle.Device) {
+	for lost, since := range l.Since {
+		found = append(found, log.AdmittedSince(lost, func(join *circle.Record) bool { return l.late(log, join, since) })...)
+	}
+	found = slices.DeleteFunc(found, func(d circle.Device) bool { _, lost := l.Since[d.ID]; return lost })
+	slices.SortFunc(found, func(a, b circle.Device) int { return circle.Compare(a.ID, b.ID) })
+	return slices.CompactFunc(found, func(a, b circle.Device) bool { return a.ID == b.ID })
+}
+
+// late goes by the keepers' clock where it can, since a thief dates his own records.
+func (l Loss) late(log *circle.Log, join *circle.Record, since time.Time) bool {
+	lodged, held := l.Lodged[join.Subject]
+	switch {
+	case !lodged.IsZero():
+		return !lodged.Before(since)
+	case l.Lodged != nil && !held && log.Serves(join.Subject):
+		return true // It can rescue nobody but whoever has kept its keys.
+	}
+	return join.Date().IsZero() || join.Date().After(since)
+}
+
+// Admitter returns the standby by which a machine comes in, of those that are Lodged: the
+// oldest, and a suspect only if there is no other. Of two rescues at once, neither then voids the other.
+func (l Loss) Admitter(log *circle.Log) (circle.DeviceID, bool) {
+	suspects := l.Suspects(log)
+	rank := func(d circle.Device) int {
+		return min(1, 1+slices.IndexFunc(suspects, func(s circle.Device) bool { return s.ID == d.ID }))
+	}
+	held := slices.DeleteFunc(log.Serving(), func(d circle.Device) bool { _, ok := l.Lodged[d.ID]; return !ok })
+	if len(held) == 0 {
+		return circle.DeviceID{}, false
+	}
+	return slices.MinFunc(held, func(a, b circle.Device) int {
+		return cmp.Or(cmp.Compare(rank(a), rank(b)), l.Lodged[a.ID].Compare(l.Lodged[b.ID]))
+	}).ID, true
+}
+
+// PhraseKnown reports whether some suspects show that a thief has today's phrase.
+func PhraseKnown(log *circle.Log, suspects []circle.Device) bool {
+	return slices.ContainsFunc(log.Records(), func(r *circle.Record) bool {
+		return r.Kind == circle.Join && log.IsOwner(r.Owner) && slices.ContainsFunc(suspects, func(d circle.Device) bool { return d.ID == r.Subject })
+	})
+}

@@ -1,0 +1,339 @@
+package device
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"lockbox/internal/base/disk"
+	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
+	"lockbox/internal/shell/signer"
+	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
+	"lockbox/internal/storage/sidecar"
+)
+
+const (
+	// askingFile has the signing key that a rescue has asked under, so that a second run has the same code
+	// and approval. It opens nothing.
+	askingFile = "identity/asking"
+	// rescuePatience is how long a rescue bears with hubs that are out of reach.
+	rescuePatience = 15 * time.Second
+)
+
+// A Rescue lets a machine into its user's circle by the standby, with no member on.
+type Rescue struct {
+	// Host is the address of any of the organisation's hubs.
+	Host, User, Name, Phrase string
+	// Code, if set, is given what the user reads to the helpdesk, and Progress each change after that.
+	Code     func(code string)
+	Progress func(unlock.Progress)
+	// Lost, if set, says which devices are gone, and since when. A zero time is now. It is
+	// called after the approval and before anything is signed, and its error changes nothing.
+	Lost func(*circle.Log) (map[circle.DeviceID]time.Time, error)
+	// NewPhrase, if set, is called if a thief has the phrase, and returns once its user has the new one.
+	NewPhrase func(phrase string) error
+}
+
+// Rescued is the outcome of a rescue.
+type Rescued struct {
+	Membership
+	// Evicted has the lost devices that were not yet, and the keys that they had admitted since.
+	Evicted []circle.Device
+	// PhraseKnown says that there were such keys, and PhraseChanged that the phrase has been replaced for that.
+	PhraseKnown, PhraseChanged bool
+	// Filled says that the device lists the folder.
+	Filled bool
+}
+
+// A rescuer is one run of a Rescue.
+type rescuer struct {
+	Rescue
+	Rescued
+	owner ed25519.PrivateKey
+	// by is the standby that admits the machine.
+	by   *standby.Keys
+	loss standby.Loss
+}
+
+// Run waits for the helpdesk's approval, and returns with the device stopped. The standby's keys are in this process
+// meanwhile, so it should end soon after. A rescue that is cut short is finished by another Run.
+// With an error, a result that has a Device says that the home is a member all the same.
+func (r Rescue) Run(ctx context.Context, cfg Config) (Rescued, error) {
+	owner, err := circle.OwnerKey(r.Phrase)
+	if err = errors.Join(err, org.CheckName(r.Name)); err != nil {
+		return Rescued{}, err
+	}
+	defer clear(owner)
+	x := &rescuer{Rescue: r, owner: owner}
+	if cfg.Key, err = x.admit(ctx, cfg); err != nil {
+		return x.Rescued, err
+	}
+	defer clear(x.by.Sign)
+	d, err := Start(cfg)
+	if err != nil {
+		return x.Rescued, err
+	}
+	err = x.settle(ctx, d)
+	return x.Rescued, errors.Join(err, d.Close())
+}
+
+// admit makes the home a member's, with the lost devices evicted before it can wrap anything. It returns the home's key, if it needs one.
+func (x *rescuer) admit(ctx context.Context, cfg Config) (*Key, error) {
+	h, err := makeHome(cfg)
+	if err != nil {
+		return nil, err
+	}
+	defer h.unlock()
+	old, oldLog, err := h.past()
+	if err != nil {
+		return nil, err
+	}
+	keys, again := old, mayBeMember(old, oldLog)
+	if again && !oldLog.Rescued(old.ID) {
+		return nil, fmt.Errorf("%s is already in a circle: start it with `lockbox up`, or choose another --home", h.Home)
+	} else if !again {
+		if keys, err = h.askingKeys(old, x.Name); err != nil {
+			return nil, err
+		}
+	}
+	given, err := x.ask(ctx, h, keys, old)
+	if err != nil {
+		return nil, err
+	}
+	log := given.Log
+	if old != nil {
+		if log, err = log.Merge(oldLog.Since(nil)); err != nil {
+			return nil, fmt.Errorf("add this home's membership log to the hubs': %w", err)
+		}
+	}
+	ticket, err := x.weigh(log, keys.ID, given.Standbys, h.Now())
+	if err != nil {
+		return nil, err
+	}
+	if log, err = x.extend(h, log, keys); err != nil {
+		return nil, err
+	} else if again {
+		if err := sidecar.WriteLog(h.Disk, log); err != nil {
+			return nil, err
+		}
+		x.Membership = Membership{Circle: keys.Circle, Device: keys.ID, Guarded: keys.Ticket != nil}
+		return h.Key, nil
+	}
+	keys.Circle = log.ID()
+	if keys.ChunkSecret, err = x.by.Unbox(ticket.Secret); err != nil {
+		return nil, err
+	}
+	return x.enter(ctx, h, given.List, log, keys, old, oldLog)
+}
+
+// askingKeys returns new keys, with the signing key of an earlier run that did not get in.
+func (h *home) askingKeys(old *identity.Keys, name string) (*identity.Keys, error) {
+	if err := h.rehearse(); err != nil {
+		return nil, err
+	}
+	keys, err := identity.Generate(h.Rand, name)
+	if err != nil {
+		return nil, err
+	}
+	sealed, err := disk.ReadFile(h.Disk, askingFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	if seed, _ := identity.Open(h.Secret, sealed); len(seed) == ed25519.SeedSize { // Otherwise there is a new code.
+		if earlier := ed25519.NewKeyFromSeed(seed); old == nil || old.ID != circle.IDOf(earlier) {
+			keys.Sign, keys.ID = earlier, circle.IDOf(earlier)
+			return keys, nil
+		}
+	}
+	if sealed, err = identity.Seal(h.Secret, keys.Sign.Seed()); err != nil {
+		return nil, err
+	} else if err := h.Disk.Mkdir(path.Dir(askingFile)); err != nil {
+		return nil, err
+	}
+	return keys, disk.WriteFile(h.Disk, askingFile, sealed)
+}
+
+// ask returns once the keepers have given their pieces.
+func (x *rescuer) ask(ctx context.Context, h *home, keys, old *identity.Keys) (*unlock.Rescued, error) {
+	list, err := unlock.Discover(ctx, h.Network, x.Host)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	errElsewhere := fmt.Errorf("%s has the files of another circle: choose another --home", h.Home)
+	code := ""
+	given, err := unlock.Rescue{
+		Network: h.Network, List: list, Key: keys.Sign, User: x.User, Name: keys.Name, Version: h.Version, Patience: rescuePatience,
+		Prove: func(p share.Proof) (share.Signed[share.Proof], error) {
+			p.Owner = org.KeyOf(x.owner)
+			return share.Sign(p, x.owner), nil
+		},
+		Fits: func(s share.Home, candidate share.Share) bool {
+			return standby.Derive(x.owner, s.Circle, candidate).ID == s.Device
+		},
+		Progress: func(p unlock.Progress) {
+			if old != nil && old.Circle != p.Circle {
+				cancel(errElsewhere)
+				return
+			}
+			if x.Code != nil && code == "" && !p.Approved {
+				code = p.Code
+				x.Code(code)
+			}
+			if x.Progress != nil {
+				x.Progress(p)
+			}
+		},
+	}.Run(ctx)
+	if errors.Is(context.Cause(ctx), errElsewhere) {
+		return nil, errElsewhere
+	}
+	return given, err
+}
+
+// weigh asks what has been lost, and chooses the standby. It returns that one's ticket.
+func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.Standby, now time.Time) (share.Ticket, error) {
+	x.loss = standby.Loss{Lodged: map[circle.DeviceID]time.Time{}}
+	for _, s := range given {
+		x.loss.Lodged[s.Ticket.Home.Device] = s.Lodged
+	}
+	if x.Lost != nil {
+		since, err := x.Lost(log)
+		if err != nil {
+			return share.Ticket{}, err
+		}
+		x.loss.Since = maps.Clone(since)
+	}
+	for id, since := range x.loss.Since {
+		if d, known := log.Device(id); !known || d.Standby || id == self {
+			return share.Ticket{}, fmt.Errorf("the circle has no other device %s", text.ShortID(id.String()))
+		} else if since.IsZero() {
+			x.loss.Since[id] = now
+		}
+	}
+	admitter, ok := x.loss.Admitter(log)
+	if !ok {
+		return share.Ticket{}, fmt.Errorf("this home knows of an eviction or a new phrase that the hubs do not, after which %w", unlock.ErrNoStandby)
+	}
+	s := given[slices.IndexFunc(given, func(s unlock.Standby) bool { return s.Ticket.Home.Device == admitter })]
+	x.by = standby.Derive(x.owner, log.ID(), s.Share)
+	return s.Ticket, nil
+}
+
+// extend returns the log with the machine's join, and then the evictions.
+func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle.Log, error) {
+	by, owner := signer.Plain(x.Phrase, h.Rand), org.KeyOf(x.owner)
+	defer by.Close()
+	if _, err := by.Key(); err != nil {
+		return nil, err
+	}
+	suspects := slices.DeleteFunc(x.loss.Suspects(log), func(d circle.Device) bool { return d.ID == keys.ID })
+	if len(suspects) > 0 && h.Confirm != nil {
+		if err := h.Confirm(suspectsWarning(log, suspects)); err != nil {
+			return nil, err
+		}
+	}
+	var lost []circle.Device
+	for _, d := range log.Machines() {
+		if _, ok := x.loss.Since[d.ID]; ok && d.State != circle.Evicted {
+			lost = append(lost, d)
+		}
+	}
+	if !log.Live(keys.ID) {
+		join, err := log.Join(keys.ID, keys.Name, keys.KEM.PublicKey().Bytes(), x.by.ID, owner)
+		if err != nil {
+			return nil, err
+		}
+		join.Stamp(h.Now())
+		if log, err = log.Add(join, keys.Sign, x.by.Sign, x.owner); err != nil {
+			return nil, err
+		}
+	}
+	x.Evicted, x.PhraseKnown = append(lost, suspects...), standby.PhraseKnown(log, suspects)
+	return h.evictAll(log, x.Evicted, keys.Sign, owner, by)
+}
+
+func suspectsWarning(log *circle.Log, suspects []circle.Device) string {
+	names := make([]string, len(suspects))
+	for i, d := range suspects {
+		names[i] = text.Safe(log.Label(d.ID))
+	}
+	return "Since the time that you gave, a lost device has admitted " + strings.Join(names, " and ") + ", which will be evicted too."
+}
+
+// enter writes the home. Nothing has left it yet but, under the hub policy, its own share.
+func (x *rescuer) enter(ctx context.Context, h *home, list *org.HubList, log *circle.Log, keys, old *identity.Keys, oldLog *circle.Log) (*Key, error) {
+	who := share.HomeOf(keys.Circle, keys.ID)
+	e, err := h.approach(ctx, list, who, nil, old != nil && old.Ticket != nil, false)
+	if err == nil {
+		err = h.checkDeparture(old, oldLog, e)
+	}
+	if err == nil && old != nil {
+		err = h.confirmReturn(old)
+	}
+	if err == nil {
+		err = h.prepare(keys, old, &e)
+	}
+	if err == nil {
+		err = e.reserve(ctx, nil, share.Sign(share.Pass{Sponsor: x.by.ID, Home: who}, x.by.Sign))
+	}
+	if err != nil {
+		return nil, err
+	}
+	if x.Membership, err = h.enter(keys, old, list, nil, func() error {
+		if old != nil { // It may have been the second holder of a save.
+			return sidecar.WriteLog(h.Disk, log)
+		}
+		return replica.Join(h.Disk, keys.Tenure, log)
+	}); err != nil {
+		return nil, err
+	}
+	_ = disk.Discard(h.Disk, askingFile) // No later run takes the key of the home's last tenure.
+	e.finish(ctx, log)
+	if keys.Ticket == nil {
+		return nil, nil // Such a home needs none.
+	}
+	return &Key{Local: identity.Export(h.Secret), Share: new(keys.Share()), Spell: e.depositor.Spell}, nil
+}
+
+// settle runs on the started device. It tells the hubs, and replaces a phrase that is known.
+func (x *rescuer) settle(ctx context.Context, d *Device) error {
+	telling, cancel := context.WithTimeout(ctx, rescuePatience)
+	defer cancel()
+	if err := d.Hub().Flush(telling); err != nil {
+		return fmt.Errorf("no hub has confirmed this device's join, or the evictions, so run this again: %w", err)
+	} else if self, _ := d.Log().Device(d.id); self.State != circle.Member {
+		x.Membership = Membership{}
+		return fmt.Errorf("the circle changed during the rescue, and this device is %v: run this again", self.State)
+	}
+	x.Filled, x.Standby = !d.Status().AwaitsFolder, len(d.Log().Serving()) > 0
+	if !x.PhraseKnown || x.NewPhrase == nil {
+		return nil
+	}
+	proposal, err := d.owner.propose(ctx, x.Phrase, true)
+	if err != nil {
+		return err
+	} else if x.NewPhrase(proposal.Phrase) != nil {
+		return nil // The user has declined, and the result says what is left to do.
+	}
+	change, err := d.owner.ConfirmPhrase(ctx, proposal.ID)
+	if err != nil {
+		return fmt.Errorf("the old phrase is still the owner's, so run `lockbox phrase`: %w", err)
+	}
+	x.PhraseChanged, x.Standby, x.NoStandby = true, change.NoStandby == nil, change.NoStandby
+	return nil
+}
