@@ -48,7 +48,9 @@ func NewCircle(members int) *Circle {
 func newKey() ed25519.PrivateKey { return ed25519.NewKeyFromSeed(Random(ed25519.SeedSize)) }
 
 // Join admits a device, with a new key for its slips.
-func (c *Circle) Join(key ed25519.PrivateKey) *Member {
+func (c *Circle) Join(key ed25519.PrivateKey) *Member { return c.admit(key, nil) }
+
+func (c *Circle) admit(key ed25519.PrivateKey, sponsor *Member) *Member {
 	kem := must.Get(hpke.MLKEM768X25519().GenerateKey())
 	m := As(key, func() *circle.Log { return c.Log })
 	m.Opener = parcel.NewOpener(m.ID, kem)
@@ -56,13 +58,26 @@ func (c *Circle) Join(key ed25519.PrivateKey) *Member {
 	if c.Members = append(c.Members, m); c.Log == nil {
 		c.Log = must.Get(circle.New(key, name, kem.PublicKey().Bytes(), c.owner, nil))
 		return m
+	} else if sponsor == nil {
+		sponsor = c.other(m)
 	}
-	sponsor := c.other(m)
 	c.Log = must.Get(c.Log.Add(must.Get(c.Log.Join(m.ID, name, kem.PublicKey().Bytes(), sponsor.ID, org.KeyOf(c.owner))), key, sponsor.Key, c.owner))
 	return m
 }
 
-// Evict removes a member.
+// AddStandby admits one. It can open what is deposited for it.
+func (c *Circle) AddStandby() *Member {
+	kem, m := must.Get(hpke.MLKEM768X25519().GenerateKey()), As(newKey(), nil)
+	m.Opener = parcel.NewOpener(m.ID, kem)
+	sponsor := c.other(m)
+	c.Log = must.Get(c.Log.Add(must.Get(c.Log.JoinStandby(m.ID, kem.PublicKey().Bytes(), sponsor.ID, org.KeyOf(c.owner))), m.Key, sponsor.Key, c.owner))
+	return m
+}
+
+// Rescue has a standby admit a device.
+func (c *Circle) Rescue(standby *Member) *Member { return c.admit(newKey(), standby) }
+
+// Evict removes a member or a standby.
 func (c *Circle) Evict(m *Member) {
 	signer := c.other(m)
 	c.Log = must.Get(c.Log.Add(must.Get(c.Log.Evict(m.ID, signer.ID, org.KeyOf(c.owner))), signer.Key, c.owner))

@@ -132,7 +132,7 @@ func (a *arrival) slip(to circle.DeviceID) int {
 func (b *Book) deposit(from circle.DeviceID, a *arrival, put Put) *parcel.Refusal {
 	stranger := func(r parcel.Recipient) bool {
 		d, _ := b.log.Device(r.Device)
-		return d.State != circle.Member || parcel.SumKEM(d.KEM) != r.KEM
+		return d.State != circle.Member && !b.log.Serves(d.ID) || parcel.SumKEM(d.KEM) != r.KEM
 	}
 	switch {
 	case a.tooLarge:
@@ -163,7 +163,8 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 	removed := b.log.RemovedSince(a.Heads)
 	for _, r := range a.Recipients {
 		h := holder{Tenure: Tenure{r.Device, r.KEM}}
-		if h.removed = slices.Contains(b.ended, h.Tenure) || slices.Contains(removed, r.Device); !h.removed && !b.log.Live(r.Device) {
+		h.removed = b.isRemoved(h.Tenure, removed)
+		if !h.removed && !b.log.Live(r.Device) && !b.isStandby(r.Device) {
 			return &parcel.Refusal{Code: parcel.Bad}
 		} else if !h.removed && !a.baseOnly && !e.note && a.slip(r.Device) < 0 {
 			return &parcel.Refusal{Code: parcel.Bad}
@@ -171,7 +172,10 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 		e.holders = append(e.holders, h)
 	}
 	marks := b.marks.read(e, a.Chunks)
-	if old := b.parcels[e.id]; old == nil || old.place.lost() {
+	a.baseOnly = a.baseOnly && !e.marks.Inventory
+	if !b.wellAddressed(e) || !b.wellLinked(e, a) || e.marks.Alone && !a.deposited && len(b.log.Members()) > 1 {
+		return &parcel.Refusal{Code: parcel.Bad}
+	} else if old := b.parcels[e.id]; old == nil || old.place.lost() {
 		if code := b.makeRoom(e, a, len(marks) > 0); code != 0 {
 			return &parcel.Refusal{Code: code}
 		}
@@ -203,7 +207,9 @@ func (b *Book) admit(a *arrival, put Put) *parcel.Refusal {
 
 // makeRoom says why a parcel that is not here does not fit, or returns zero.
 func (b *Book) makeRoom(e *entry, a *arrival, marked bool) parcel.Code {
-	if !e.note {
+	if e.marks.Inventory {
+		return b.roomForInventory(e, a)
+	} else if !e.note {
 		said := &parcel.Entry{Depositor: e.depositor, Marks: e.marks, Receipts: a.receipts, Slips: make([]circle.DeviceID, 0, len(e.holders))}
 		for i := range e.holders {
 			if h := &e.holders[i]; !h.removed {
@@ -215,7 +221,7 @@ func (b *Book) makeRoom(e *entry, a *arrival, marked bool) parcel.Code {
 	switch { // Notes are few, and must pass a full depot, or no member would hear what the others have.
 	case b.quota == 0 && !a.deposited:
 		return parcel.Off
-	case b.weight > 2*weightFor(b.quota) && (!a.deposited || b.weight > weightFor(DefaultQuota)):
+	case b.ordinaryWeight() > 2*weightFor(b.quota) && (!a.deposited || b.ordinaryWeight() > weightFor(DefaultQuota)):
 		return parcel.Full
 	}
 	return 0
@@ -267,6 +273,9 @@ func (b *Book) count(e *entry) {
 	b.use(e, 1)
 	b.weight += e.weight()
 	b.callers.hear(e)
+	if e.marks.Inventory {
+		b.stock(e)
+	}
 }
 
 func (b *Book) use(e *entry, more int) {
@@ -285,10 +294,11 @@ func (b *Book) address(e *entry, a *arrival) {
 		return
 	}
 	for i := range e.holders {
-		if h, at := &e.holders[i], a.slip(e.holders[i].Device); at >= 0 && h.capsule == nil && !h.removed && !h.excused {
+		if h, at := &e.holders[i], a.slip(e.holders[i].Device); at >= 0 && h.capsule == nil && !h.removed && !e.excuses(h) {
 			b.addSlip(e, h, a.Slips[at])
 		}
 	}
+	b.noteStandbys(e)
 	if e.gone && e.note {
 		b.replaceNotes(e)
 	}

@@ -8,7 +8,7 @@ import (
 	"lockbox/internal/rules/parcel"
 )
 
-// A room is the shared one, or one member's own.
+// A room is the shared one, one member's own, or that of the inventories.
 type room struct{ bytes map[standing]int64 }
 
 func newRoom() *room { return &room{map[standing]int64{}} }
@@ -27,7 +27,9 @@ func (r *room) used() int64 { return r.sum(anyStanding) }
 func anyStanding(standing) bool { return true }
 
 func (b *Book) roomOf(e *entry) *room {
-	if !e.marks.Own {
+	if e.marks.Inventory {
+		return b.inventories
+	} else if !e.marks.Own {
 		return b.shared
 	} else if b.own[e.depositor] == nil {
 		b.own[e.depositor] = newRoom()
@@ -97,18 +99,29 @@ func (c *chunk) roomTaken() int64 {
 	return c.place.held()
 }
 
+// roomTaken is that of a parcel's own bytes at some place. An inventory's are counted apart.
+func (e *entry) roomTaken(at Place) int64 {
+	if e.marks.Inventory {
+		return 0
+	}
+	return at.held()
+}
+
 // spread gives a standing to all that a parcel needs, or takes it back. A base stays in its own room.
+// Those of an inventory each have their own standing.
 func (e *entry) spread(s standing, by int) {
 	for todo := []*entry{e}; len(todo) > 0; todo = todo[1:] {
 		next := todo[0]
 		c := claim{next.room, s}
-		if !next.claims.change(c, by, next.place.held()) {
+		if !next.claims.change(c, by, next.roomTaken(next.place)) {
 			continue
 		}
 		for _, chunk := range next.chunks {
 			chunk.claims.change(c, by, chunk.roomTaken())
 		}
-		todo = append(todo, next.bases...)
+		if !e.marks.Inventory {
+			todo = append(todo, next.bases...)
+		}
 	}
 }
 
@@ -118,7 +131,9 @@ func (b *Book) rank(e *entry) {
 	e.standing, e.ranked = standing{}, !e.gone && !e.note
 	b.unsigned -= e.unsigned
 	e.unsigned = 0
-	if e.ranked {
+	if e.ranked && e.marks.Inventory {
+		e.standing = standing{sealed: true, charged: b.charges(e)}
+	} else if e.ranked {
 		e.standing = b.callers.standing(e)
 		if !e.standing.sealed && !e.signedFor() {
 			e.unsigned = e.size
@@ -142,6 +157,6 @@ func (e *entry) signedFor() bool {
 }
 
 func (b *Book) placeParcel(e *entry, to Place) {
-	e.claims.weigh(to.held() - e.place.held())
+	e.claims.weigh(e.roomTaken(to) - e.roomTaken(e.place))
 	b.setPlace(&e.place, to)
 }

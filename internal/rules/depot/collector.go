@@ -196,6 +196,8 @@ func (b *Book) needs(theirs *parcel.Entry) bool {
 		return false
 	case e == nil || e.damaged:
 		return true
+	case theirs.Marks.Inventory:
+		return !e.gone && slices.ContainsFunc(theirs.Slips, func(id circle.DeviceID) bool { return e.holder(id) != nil && e.slipOf(id) == nil })
 	case e.gone && (e.mayGo() || !b.expect(theirs).sealed): // A book that is loaded has lost the marks of what has gone.
 		return false
 	}

@@ -32,6 +32,8 @@ type Conversation struct {
 
 	device circle.DeviceID
 	keeper bool
+	// standby is that of the last Take.
+	standby circle.DeviceID
 
 	hello    *parcel.Hello
 	last     *parcel.Refusal // that ends it
@@ -45,14 +47,15 @@ type Conversation struct {
 	wanted   []want
 	owed     int
 
-	listed     bool   // a listing has been sent to its end
-	paging     bool   // and one is under way
-	seq        uint64 // that has been listed
-	listedFrom uint64 // where the first listing began
-	resetAt    uint64 // the book's seq at the last reset
-	quota      int64  // as last told
-	partial    bool
-	short      bool
+	listed      bool   // a listing has been sent to its end
+	paging      bool   // and one is under way
+	seq         uint64 // that has been listed
+	listedFrom  uint64 // where the first listing began
+	resetAt     uint64 // the book's seq at the last reset
+	quota       int64  // as last told
+	inventories int64
+	partial     bool
+	short       bool
 
 	lastPage *parcel.Listing // follows a Coming, and passes the gate by itself
 
@@ -170,7 +173,7 @@ func (c *Conversation) take(b *Book, in Input, put Put) bool {
 		c.reply(&parcel.Lacks{Chunks: b.offer(f.Chunks...)})
 	case *parcel.Chunk:
 		c.takeMark(b, f)
-		if code := b.addChunk(f, c.hello.Bulk, c.uploading(), put); code != 0 && c.dropping == 0 {
+		if code := b.addChunk(f, c.hello.Bulk, c.uploading(), put); code != 0 && c.dropping == 0 && !c.uploading().said.Marks.Inventory {
 			c.dropping = code
 			c.reply(&parcel.Refusal{Code: code})
 		}
@@ -193,6 +196,8 @@ func (c *Conversation) take(b *Book, in Input, put Put) bool {
 		}
 	case *parcel.Release:
 		b.heed(f.ID, f.Receipt)
+	case *parcel.Take:
+		c.takeStock(b, f)
 	case *parcel.Poll: // The shell answers.
 		return !c.hello.Bulk
 	default:
@@ -213,6 +218,8 @@ func cost(f parcel.Frame) int {
 	switch f := f.(type) {
 	case *parcel.Lacks:
 		return max(1, len(f.Chunks))
+	case *parcel.Stocked:
+		return 1 + len(f.Parcels)/2
 	case *parcel.Refusal:
 		return 1 + (len(f.Chunks)+len(f.Bases))/16
 	}
@@ -287,7 +294,7 @@ func (c *Conversation) owesListing(b *Book) bool {
 	if c.keeper {
 		return !c.listed
 	}
-	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota || c.partial != b.Partial || c.short != b.Short)
+	return !c.hello.Bulk && (!c.listed || c.paging || c.seq != b.seq || c.quota != b.quota || c.inventories != b.Inventories || c.partial != b.Partial || c.short != b.Short)
 }
 
 func (c *Conversation) list(b *Book) *parcel.Listing {
@@ -303,11 +310,13 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		if l.More = len(l.Entries) == pageEntries; l.More {
 			return false
 		}
-		if c.seq = seq; !e.cleared || seq > c.resetAt || c.keeper {
+		c.seq = seq
+		if hidden := e.marks.Inventory && (!c.keeper || c.Before5); !hidden && (!e.cleared || seq > c.resetAt || c.keeper) {
 			l.Entries = append(l.Entries, e.listed())
 		}
 		return true
 	})
+	c.inventories = b.Inventories
 	if c.paging, c.quota, c.partial, c.short = l.More, b.quota, b.Partial, b.Short; !l.More {
 		c.listed, c.seq = true, b.seq
 	}
@@ -316,7 +325,7 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 		// It takes all that has no receipt for room that it cannot have, and tries another keeper only if it is refused within the quota.
 		l.Used, l.Quota = max(0, l.Used-b.unsigned), max(l.Quota, b.Elsewhere)
 	} else if !c.keeper && !l.More {
-		l.Rooms = b.rooms(c.device)
+		l.Rooms, l.Inventories = b.rooms(c.device), b.ownInventories(c.device)
 	}
 	return l
 }
@@ -348,7 +357,7 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 		}
 		out[len(out)-1].Place = e.place
 		return out
-	} else if h := e.holder(c.device); h != nil && h.capsule != nil {
+	} else if h := c.opener(b, e); h != nil {
 		return []Output{{Frame: &parcel.Delivery{ID: e.id, Slip: h.slip()}, Place: e.place, head: w.head}}
 	} else if !c.Before5 && !e.gone && e.hosts(c.device) { // It may have been given the key.
 		return []Output{{Frame: &parcel.Delivery{ID: e.id}, Place: e.place, head: w.head}}

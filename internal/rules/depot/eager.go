@@ -20,7 +20,7 @@ func (c *Conversation) foresee(b *Book) *parcel.Coming {
 	room := int64(eagerParcelBytes)
 	b.changed.Ascend(c.listedFrom+1, func(_ uint64, e *entry) bool {
 		h := e.holder(c.device)
-		if h == nil || h.capsule == nil || e.gone || e.damaged || e.left() || !e.note && (!e.awaits(h) || h.receipt.Verdict != 0) {
+		if h == nil || h.capsule == nil || e.gone || e.damaged || e.marks.Inventory || e.left() || !e.note && (!e.awaits(h) || h.receipt.Verdict != 0) {
 			return true
 		}
 		room -= int64(e.place.Size)

@@ -38,7 +38,7 @@ func (b *Book) term(device circle.DeviceID) (term uint32) {
 
 // hosts reports whether a device could be a guest. One that has been a recipient cannot, or a receipt from before its removal would count again.
 func (e *entry) hosts(device circle.DeviceID) bool {
-	return !e.note && !slices.ContainsFunc(e.holders, func(h holder) bool { return h.Device == device })
+	return !e.note && !e.marks.Inventory && !slices.ContainsFunc(e.holders, func(h holder) bool { return h.Device == device })
 }
 
 func (e *entry) hasGuest(device circle.DeviceID) bool {

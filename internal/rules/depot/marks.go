@@ -19,6 +19,7 @@ func newMarkTable() markTable {
 	t := markTable{map[content.ChunkID][]byte{}, map[circle.DeviceID]bool{}}
 	t.learn(parcel.Marks{})
 	t.learn(parcel.Marks{Own: true, Yields: true})
+	t.learn(parcel.Marks{Inventory: true, Complete: true, Fetching: true, Alone: true})
 	return t
 }
 
@@ -50,6 +51,8 @@ func (t markTable) read(e *entry, list []content.ChunkID) (ids []content.ChunkID
 		}
 		ids = append(ids, id)
 		e.marks.Own, e.marks.Yields = e.marks.Own || m.Own, e.marks.Yields || m.Yields
+		e.marks.Inventory, e.marks.Complete = e.marks.Inventory || m.Inventory, e.marks.Complete || m.Complete
+		e.marks.Fetching, e.marks.Alone = e.marks.Fetching || m.Fetching, e.marks.Alone || m.Alone
 		e.marks.Has, e.marks.KeptFor = append(e.marks.Has, m.Has...), append(e.marks.KeptFor, m.KeptFor...)
 	}
 	e.marks = e.liveMarks()
@@ -58,6 +61,9 @@ func (t markTable) read(e *entry, list []content.ChunkID) (ids []content.ChunkID
 
 // liveMarks returns the marks that still count.
 func (e *entry) liveMarks() parcel.Marks {
+	if m := &e.marks; m.Inventory {
+		return parcel.Marks{Inventory: true, Complete: m.Complete, Fetching: m.Fetching, Alone: m.Alone}
+	}
 	members := func(named []circle.DeviceID) (live []circle.DeviceID) {
 		for _, device := range named {
 			if e.holder(device) != nil && !slices.Contains(live, device) {

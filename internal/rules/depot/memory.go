@@ -21,15 +21,17 @@ type Memory struct {
 	clock func() time.Time
 	log   *circle.Log
 	quota int64
-	book  *Book
-	pages Pages
-	blobs map[Place][]byte
-	packs uint64
+	// inventories is the quota for those.
+	inventories int64
+	book        *Book
+	pages       Pages
+	blobs       map[Place][]byte
+	packs       uint64
 }
 
 // NewMemory returns an empty depot with the default quota. See NewBook for the run.
 func NewMemory(run uint64, log *circle.Log, clock func() time.Time) *Memory {
-	return &Memory{clock: clock, log: log, quota: DefaultQuota, book: NewBook(run), blobs: map[Place][]byte{}}
+	return &Memory{clock: clock, log: log, quota: DefaultQuota, inventories: DefaultInventories, book: NewBook(run), blobs: map[Place][]byte{}}
 }
 
 // Copy returns the depot that would start, in a new run, from a copy of this one's disk.
@@ -37,12 +39,13 @@ func (m *Memory) Copy(run uint64) *Memory {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	book := must.Get(Load(run, m.pages))
-	return &Memory{clock: m.clock, log: m.log, quota: m.quota, book: book, pages: book.Snapshot(), blobs: maps.Clone(m.blobs), packs: m.packs}
+	return &Memory{clock: m.clock, log: m.log, quota: m.quota, inventories: m.inventories, book: book, pages: book.Snapshot(), blobs: maps.Clone(m.blobs), packs: m.packs}
 }
 
 func (m *Memory) use(f func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.book.Inventories = m.inventories
 	m.book.Follow(m.log, m.quota, m.clock())
 	f()
 	m.book.Follow(m.log, m.quota, m.clock())
@@ -76,6 +79,9 @@ func (m *Memory) SetLog(log *circle.Log) {
 
 // SetQuota sets the bytes that the circle may hold. Zero turns deposits off.
 func (m *Memory) SetQuota(quota int64) { m.change(func() { m.quota = quota }) }
+
+// SetInventories sets the quota for their content.
+func (m *Memory) SetInventories(quota int64) { m.change(func() { m.inventories = quota }) }
 
 // Tend lets go of what has had its time.
 func (m *Memory) Tend() { m.change(func() { m.book.Tend() }) }

@@ -56,6 +56,9 @@ func (b *Book) rooms(device circle.DeviceID) *parcel.Rooms {
 // room says why the depot cannot take so many more bytes of an upload, or returns zero. If they can be made to fit, it drops what it must.
 func (b *Book) room(bytes int, bulk bool, u *upload) parcel.Code {
 	r := request{claim: u.claim(b), upload: u, bytes: int64(bytes), bulk: bulk}
+	if r.room == b.inventories {
+		return b.roomForKept(r.bytes, u)
+	}
 	r.worth = b.callers.worth(r.standing)
 	code := b.roomWithin(b.quota, r)
 	if code != 0 && u.deposited {
@@ -115,6 +118,7 @@ func (b *Book) lighten(most int64, r request) bool {
 	if r.bulk {
 		limit -= most / 16
 	}
+	limit += b.weight - b.ordinaryWeight()
 	if b.weight > limit && (b.squeezed.seq != b.seq+1 || b.squeezed.worth < r.worth) {
 		b.dropLoose(2 * offerEvery)
 		for lesser := b.lesser(nil, min(r.worth, yielding)); len(lesser) > 0 && b.weight > limit-most/16; lesser = lesser[1:] {

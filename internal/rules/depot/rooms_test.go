@@ -86,7 +86,13 @@ func (w *world) checkRooms(b *Book) {
 		}
 	}
 	for _, e := range b.parcels {
-		if !e.gone && !e.note {
+		if !e.gone && e.marks.Inventory {
+			for _, c := range e.chunks {
+				if c.roomTaken() > 0 {
+					best[thing{e.room, &c.place}] = best[thing{e.room, &c.place}].and(standing{sealed: true, charged: !e.left() && (!e.marks.Alone || b.log == nil || len(b.log.Members()) == 1)})
+				}
+			}
+		} else if !e.gone && !e.note {
 			needs(e, b.callers.standing(e))
 		}
 	}
@@ -97,7 +103,7 @@ func (w *world) checkRooms(b *Book) {
 			best[thing{c.claims[0].room, &c.place}] = c.claims[0].standing
 		}
 	}
-	for _, r := range append(slices.Collect(maps.Values(b.own)), b.shared) {
+	for _, r := range append(slices.Collect(maps.Values(b.own)), b.shared, b.inventories) {
 		want := map[standing]int64{}
 		for thing, s := range best {
 			if thing.room == r && thing.held() > 0 {

@@ -152,7 +152,7 @@ func (b *Book) loadSlips(slips []byte) {
 			copy(pieced[id][min((part-1)*pieceSize, parcel.CapsuleSize):], c[payload:][:pieceSize])
 		} else if e := b.parcels[parcel.ID(c[payload:])]; e != nil && !e.gone {
 			h := e.holder(c.tenure().Device)
-			if h != nil && h.capsule == nil && !h.excused && (b.capsules[id] != nil || idOf(h.Tenure, pieced[id]) == id) {
+			if h != nil && h.capsule == nil && !e.excuses(h) && (b.capsules[id] != nil || idOf(h.Tenure, pieced[id]) == id) {
 				b.holdSlip(h, id, parcel.Slip{Capsule: pieced[id], Wrap: [parcel.WrapSize]byte(c[payload+len(e.id):])})
 			}
 		}

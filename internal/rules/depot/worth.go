@@ -25,12 +25,13 @@ type standing struct {
 	sealed, yielding bool
 	kept             bool   // it gives way to no other copy
 	loose            bool   // no parcel lists it yet
+	charged          bool   // it counts against the quota for inventories
 	waiters          uint64 // by their seats
 }
 
 // and returns the standing of bytes that two parcels have.
 func (s standing) and(t standing) standing {
-	return standing{s.sealed || t.sealed, s.yielding || t.yielding, s.kept || t.kept, s.loose || t.loose, s.waiters | t.waiters}
+	return standing{s.sealed || t.sealed, s.yielding || t.yielding, s.kept || t.kept, s.loose || t.loose, s.charged || t.charged, s.waiters | t.waiters}
 }
 
 // callers knows when each member last called, and gives those that wait for a copy a bit in a standing.
@@ -126,6 +127,9 @@ func (e *entry) mayGo() bool { return e.yields() || e.copies() >= 2 }
 
 // expect returns the claim that a parcel will have, going by what is said of it. Unless its slips are known, it is for all.
 func (b *Book) expect(said *parcel.Entry) claim {
+	if said.Marks.Inventory {
+		return claim{b.inventories, standing{sealed: true, charged: true}}
+	}
 	e := &entry{depositor: said.Depositor, marks: said.Marks, holders: make([]holder, 0, len(b.log.Members()))}
 	for _, m := range b.log.Members() {
 		if said.Slips == nil || slices.Contains(said.Slips, m.ID) {

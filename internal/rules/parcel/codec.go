@@ -11,7 +11,7 @@ import (
 	"lockbox/internal/rules/content"
 )
 
-// A Frame is a pointer to one of the types in frame.go.
+// A Frame is a pointer to one of the types in frame.go, or to Take or Stocked.
 type Frame interface {
 	append(b []byte, sent *capsules) []byte
 }
@@ -34,6 +34,8 @@ const (
 	kindPoll
 	kindPolled
 	kindComing
+	kindTake
+	kindStocked
 )
 
 // A Codec is one end of one conversation. It sends a capsule once and then
@@ -112,6 +114,10 @@ func (c *Codec) read(r *compact.Reader) Frame {
 		return &Done{Code(r.Byte())}
 	case kindComing:
 		return &Coming{readIDs[ID](r, MaxIDs), r.UpTo(MaxIDs)}
+	case kindTake:
+		return &Take{readID[circle.DeviceID](r)}
+	case kindStocked:
+		return readStocked(r)
 	case kindPoll:
 		return &Poll{r.Uvarint()}
 	case kindPolled:

@@ -12,16 +12,20 @@ import (
 const (
 	tagRooms = 1 + iota
 	tagMarks // of one entry
+	tagInventories
 )
 
 func (f *Listing) appendFields(b []byte) []byte {
 	if f.Rooms != nil {
 		b = compact.AppendBytes(append(b, tagRooms), appendRooms(nil, f.Rooms))
 	}
+	if f.Inventories != nil {
+		b = compact.AppendBytes(append(b, tagInventories), appendInventories(nil, f.Inventories))
+	}
 	var field []byte
 	for i := range f.Entries {
-		if m := &f.Entries[i].Marks; m.Own || m.Yields || len(m.Has)+len(m.KeptFor) > 0 {
-			field = compact.AppendFlags(binary.AppendUvarint(field[:0], uint64(i)), m.Own, m.Yields)
+		if m := &f.Entries[i].Marks; m.Own || m.Yields || m.Inventory || len(m.Has)+len(m.KeptFor) > 0 {
+			field = compact.AppendFlags(binary.AppendUvarint(field[:0], uint64(i)), m.Own, m.Yields, m.Inventory)
 			field = appendIDs(appendIDs(field, m.Has), m.KeptFor)
 			b = compact.AppendBytes(append(b, tagMarks), field)
 		}
@@ -37,6 +41,8 @@ func (f *Listing) readFields(r *compact.Reader) {
 			f.Rooms = readRooms(field)
 		case tagMarks:
 			f.readMarks(field)
+		case tagInventories:
+			f.Inventories = readInventories(field)
 		default:
 			continue
 		}
@@ -53,7 +59,7 @@ func (f *Listing) readMarks(r *compact.Reader) {
 		return
 	}
 	m := &f.Entries[i].Marks
-	r.Flags(&m.Own, &m.Yields)
+	r.Flags(&m.Own, &m.Yields, &m.Inventory)
 	m.Has, m.KeptFor = readIDs[circle.DeviceID](r, MaxRecipients), readIDs[circle.DeviceID](r, MaxRecipients)
 }
 

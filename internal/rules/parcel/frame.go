@@ -48,6 +48,8 @@ type Listing struct {
 	Quota, Used int64
 	// Rooms is for the member that is served, and is on the last page. It is nil from a hub of 0.3.1.
 	Rooms *Rooms
+	// Inventories is likewise, and is nil unless the circle has a standby that serves.
+	Inventories *Inventories
 }
 
 // An Entry replaces any earlier one for the same parcel.

@@ -20,6 +20,12 @@ type Marks struct {
 	Has []circle.DeviceID
 	// KeptFor names members that have asked for it. While one waits, it gives way to no other copy.
 	KeptFor []circle.DeviceID
+
+	// Inventory makes it a part of one, for which none of those count. A Listing has only the first of these.
+	Inventory bool
+	// Complete says that the series now has all the names. Fetching says that the depositor still needs
+	// content from others' inventories, and Alone that it is the circle's only member.
+	Complete, Fetching, Alone bool
 }
 
 const markLabel = "lockbox mark 1\x00"
@@ -33,6 +39,10 @@ const (
 	markHas
 	markKeptFor
 	markShared
+	markInventory
+	markComplete
+	markFetching
+	markAlone
 )
 
 func markChunk(kind byte, device []byte) *Chunk {
@@ -44,12 +54,16 @@ func markChunk(kind byte, device []byte) *Chunk {
 // before a parcel's chunks, and hold for all that follow on that lane until the next marks.
 func (m Marks) Chunks() []*Chunk {
 	room := byte(markShared)
-	if m.Own {
+	if m.Inventory {
+		room = markInventory
+	} else if m.Own {
 		room = markOwn
 	}
 	chunks := []*Chunk{markChunk(room, nil)}
-	if m.Yields {
-		chunks = append(chunks, markChunk(markYields, nil))
+	for _, kind := range [...]byte{markYields, markComplete, markFetching, markAlone} {
+		if *m.flag(kind) {
+			chunks = append(chunks, markChunk(kind, nil))
+		}
 	}
 	for _, d := range m.Has {
 		chunks = append(chunks, markChunk(markHas, d[:]))
@@ -69,10 +83,10 @@ func (m *Marks) Add(data []byte) bool {
 	kind, device := rest[0], rest[1:]
 	named := len(device) == len(circle.DeviceID{})
 	switch {
-	case len(device) == 0 && (kind == markOwn || kind == markShared):
-		*m = Marks{Own: kind == markOwn}
-	case len(device) == 0 && kind == markYields:
-		m.Yields = true
+	case len(device) == 0 && (kind == markOwn || kind == markShared || kind == markInventory):
+		*m = Marks{Own: kind == markOwn, Inventory: kind == markInventory}
+	case len(device) == 0 && m.flag(kind) != nil:
+		*m.flag(kind) = true
 	case named && kind == markHas:
 		m.Has = withDevice(m.Has, circle.DeviceID(device))
 	case named && kind == markKeptFor:
@@ -81,6 +95,21 @@ func (m *Marks) Add(data []byte) bool {
 		return false
 	}
 	return true
+}
+
+// flag returns the field of a mark that names neither a room nor a device, or nil.
+func (m *Marks) flag(kind byte) *bool {
+	switch kind {
+	case markYields:
+		return &m.Yields
+	case markComplete:
+		return &m.Complete
+	case markFetching:
+		return &m.Fetching
+	case markAlone:
+		return &m.Alone
+	}
+	return nil
 }
 
 func withDevice(devices []circle.DeviceID, d circle.DeviceID) []circle.DeviceID {

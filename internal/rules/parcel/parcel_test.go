@@ -129,6 +129,11 @@ func examples() []parcel.Frame {
 		&parcel.Visit{Circle: circle.ID{1}, Epoch: circle.Epoch{2}, Pull: true}, &parcel.Done{Code: parcel.Full},
 		&parcel.Hello{Eager: true}, &parcel.Coming{Parcels: []parcel.ID{{1}, {2}}, Chunks: 300},
 		&parcel.Poll{Number: 300}, &parcel.Polled{Number: 300, Short: true},
+		&parcel.Take{Standby: a.ID}, &parcel.Stocked{Parcels: []parcel.Stock{{ID: s.ID, Depositor: a.ID, Time: 5}}, More: true},
+		&parcel.Listing{
+			Entries:     []parcel.Entry{{Marks: parcel.Marks{Inventory: true}}},
+			Inventories: &parcel.Inventories{Quota: 1, Room: 2, Series: []parcel.Series{{First: s.ID, Last: parcel.ID{1}, Parcels: 3, Usable: true}}},
+		},
 	}
 }
 

@@ -61,7 +61,7 @@ func (s Slip) sum() [16]byte {
 
 // Contents is what goes into a parcel. With a Label alone it makes a note.
 type Contents struct {
-	// For has the members that are to collect it. The depositor gets a slip
+	// For has the members that are to collect it, or for an inventory the standbys. The depositor gets a slip
 	// too, but the parcel does not wait for it.
 	For         []circle.DeviceID
 	Label, Body []byte
@@ -100,13 +100,16 @@ type addressee struct {
 	key     cipher.AEAD
 }
 
-// NewSealer does the public-key work for log's members, of which the signer must be one.
+// NewSealer does the public-key work for log's members, of which the signer must be one, and for its standbys.
 func NewSealer(log *circle.Log, signer ed25519.PrivateKey) (*Sealer, error) {
 	if !log.Live(circle.IDOf(signer)) {
 		return nil, circle.ErrNotMember
 	}
 	s := &Sealer{log: log, signer: signer}
-	for _, m := range log.Members() {
+	for _, m := range log.Devices() {
+		if m.State != circle.Member && !log.Serves(m.ID) {
+			continue
+		}
 		public, err := hpke.MLKEM768X25519().NewPublicKey(m.KEM)
 		if err != nil {
 			return nil, fmt.Errorf("key of device %q: %w", m.Name, err)
@@ -135,10 +138,14 @@ type Sealed struct {
 // Seal makes a parcel under a fresh key.
 func (s *Sealer) Seal(c Contents, rand io.Reader) (*Sealed, error) {
 	c = c.marked()
+	mayGet := s.log.Live
+	if c.Marks != nil && c.Marks.Inventory {
+		mayGet = s.log.Serves
+	}
 	if len(c.Label) > MaxLabel || len(c.Body) > MaxBody || len(c.Bases) > MaxBases || len(c.For) >= MaxRecipients {
 		return nil, ErrTooLarge
-	} else if slices.ContainsFunc(c.For, func(id circle.DeviceID) bool { return !s.log.Live(id) }) {
-		return nil, errors.New("a parcel is only for members")
+	} else if slices.ContainsFunc(c.For, func(id circle.DeviceID) bool { return !mayGet(id) }) {
+		return nil, errors.New("a parcel is only for members, and an inventory only for standbys")
 	}
 	var drawn [keySize + nonceSize]byte
 	if _, err := io.ReadFull(rand, drawn[:]); err != nil {
