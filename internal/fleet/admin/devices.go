@@ -100,7 +100,7 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 		if err != nil {
 			return nil, err
 		}
-		if fl.locking.HasPolicy() { // Fetching enters them in the ledger, without which RestoreShares could reopen a device.
+		if fl.locking.HasShares() { // Fetching enters them in the ledger, without which RestoreShares could reopen a device.
 			_ = c.fetch(ctx, fl.logs, func(one *counted) bool { return fl.logs.lacksAnEviction(one.Listing) }) // The listing stands.
 		}
 		seals := fl.logs.allSeals(ctx, c.partial)

@@ -148,7 +148,7 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 		}
 		if len(list.Hubs) == 0 {
 			return errors.New("that is the last hub: add another first")
-		} else if op.locking.HasPolicy() { // A device that has slept through its end still needs its share.
+		} else if op.locking.HasShares() { // A device that has slept through its end still needs its share.
 			return keepsShares(d, op.self.register.Changes(), c.Without)
 		}
 		return nil

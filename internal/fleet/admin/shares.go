@@ -248,7 +248,9 @@ func (r *restorer) deposit(ctx context.Context, homes map[share.Home]*lodged, on
 	}
 	for home, l := range homes {
 		secret := sync.OnceValues(func() (share.Share, error) { return r.recover(l.ticket) })
-		inReach := slices.DeleteFunc(r.takers(l.ticket, once), func(h org.Hub) bool { return !r.reaches(h.Key) })
+		inReach := slices.DeleteFunc(r.takers(l.ticket, once), func(h org.Hub) bool {
+			return !r.reaches(h.Key) || l.ticket.ForStandby() && r.hubs[h.Key].Before5()
+		})
 		if l.whole && len(inReach) < share.Needed(r.list) { // One piece would take the whole share's place.
 			continue
 		}
@@ -398,7 +400,7 @@ func (lk *Locking) awaitedAdmins(ctx context.Context, without []string) (names [
 // only those that are standing, and returns them, or that were just before the change. The
 // rest stay as they are, for RestoreShares.
 func (lk *Locking) moveShares(ctx context.Context, before map[share.Home]bool) (standing map[share.Home]bool) {
-	if !lk.HasPolicy() {
+	if !lk.HasShares() {
 		return nil
 	}
 	standing = map[share.Home]bool{}
@@ -424,7 +426,9 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 		return Device{}, err
 	}
 	device, home := t.preview(nil).Target, share.HomeOf(t.Log.ID(), t.device.ID)
-	if t.device.State == circle.Member {
+	if t.device.Standby {
+		return device, errors.New("that is a standby, which has no home to unlock: its owner makes another with `lockbox standby on`")
+	} else if t.device.State == circle.Member {
 		return device, fmt.Errorf("%s is a member, and needs no release: if it cannot unlock, run `lockbox admin restore-shares`", t.device.Name)
 	}
 	found := r.tickets(ctx, wire.ListShares{Homes: []share.Home{home}})

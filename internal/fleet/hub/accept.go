@@ -158,6 +158,13 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 		s.exchangeLists(c, hello.Hubs)
 		s.peers.follow()
 		return s.shares.reserve(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Lodge:
+		s.exchangeLists(c, hello.Hubs)
+		s.peers.follow()
+		return s.shares.lodge(ctx, c, circle.DeviceID(key), hello)
+	case *wire.Rescue:
+		s.exchangeLists(c, hello.Hubs)
+		return s.shares.rescue(ctx, c, circle.DeviceID(key), hello)
 	case *wire.AskPolicy:
 		s.exchangeLists(c, hello.Hubs)
 		return s.shares.tellPolicy(c, hello)

@@ -93,7 +93,9 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 		}
 		calls.Go(func() error {
 			reply := answer(d.handle(ctx, c, cert, m))
-			if page, ok := reply.(*wire.Listings); ok && !c.Before5() {
+			if page, ok := reply.(*wire.Listings); ok && c.Before5() {
+				page.StandbysAsMembers()
+			} else if ok {
 				page.AddDeposited()
 			}
 			c.Write(call, reply)
@@ -211,7 +213,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		d.ledgers.note(d.peers.follow(), admin.Key, missing, false)
 		return &wire.Missing{Records: missing}, d.durable(ctx)
 	case *wire.ListShares:
-		return d.shares.listShares(m)
+		return d.shares.listShares(c, m)
 	case *wire.ListLeft:
 		return depotHost{d.server}.listLeft(m)
 	case *wire.Drain:
@@ -219,6 +221,12 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, nil
 	case *wire.ListSeals:
 		return d.shares.listSeals(m)
+	case *wire.ListStandbys:
+		return d.shares.listStandbys(m)
+	case *wire.ListRescues:
+		return d.listRescues(m), nil
+	case *wire.ApproveRescue:
+		return &wire.Done{}, d.approveRescue(ctx, m)
 	case *wire.Restore:
 		return d.shares.restore(ctx, admin, m)
 	case *wire.Locate:

@@ -93,13 +93,15 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	case *wire.Marks:
 		reply(answer(p.shares.showMarks(l, m)))
 	case *wire.Witness:
-		onPieces(func() wire.Message { return answer(p.shares.testify(m.Home)) })
+		onPieces(func() wire.Message { return answer(p.shares.testify(m.Home, c)) })
 	case *wire.ComparePieces:
-		onPieces(func() wire.Message { return answer(p.shares.compare(m)) })
+		onPieces(func() wire.Message { return answer(p.shares.compare(c, m)) })
 	case *wire.Mend:
 		onPieces(func() wire.Message { return answer(&wire.Done{}, p.shares.hearOffer(ctx, m)) })
 	case *wire.AskPart:
-		onPieces(func() wire.Message { return answer(p.shares.part(ctx, l, m)) })
+		onPieces(func() wire.Message { return answer(p.shares.part(ctx, l, c, m)) })
+	case *wire.ListStandbys:
+		onPieces(func() wire.Message { return answer(p.shares.listStandbys(m)) })
 	case *wire.Handover:
 		p.running.Go(func() { reply(p.takeOver(ctx, l, m)) })
 	case *wire.CompareNotices, *wire.FetchNotices:

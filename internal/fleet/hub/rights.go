@@ -12,13 +12,13 @@ func roleFor(m wire.Message) org.Role {
 	switch m.(type) {
 	case *wire.Find, *wire.FindUsers, *wire.FindChanged, *wire.FindClosed, *wire.Fetch, *wire.Feed, *wire.Search, *wire.Locate,
 		*wire.Outline, *wire.Itemise, *wire.Count, *wire.List, *wire.Survey,
-		*wire.ListShares, *wire.ListLeft, *wire.ListSeals,
+		*wire.ListShares, *wire.ListLeft, *wire.ListSeals, *wire.ListStandbys,
 		*wire.ReadEvents, *wire.Acts, *wire.ListUnsealed,
 		*wire.Probe, *wire.Whole, *wire.Steady, *wire.Bookmark, *wire.Check,
 		*wire.CompareNotices, *wire.FetchNotices,
 		*wire.Hubs, *wire.Notices, *wire.Receipts: // What these three carry has its own signer.
 		return org.Auditor
-	case *wire.Submit, *wire.Spend, *wire.Intend:
+	case *wire.Submit, *wire.Spend, *wire.Intend, *wire.ListRescues, *wire.ApproveRescue:
 		return org.Helpdesk
 	}
 	return org.Admin

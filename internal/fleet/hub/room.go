@@ -21,7 +21,8 @@ type room struct {
 	seats    atomic.Pointer[[]*session]      // a copy of sessions
 	watchers atomic.Pointer[[]*session]      // replaced under mu
 	placed   atomic.Pointer[placement]
-	users    int        // those that have it open; the bucket's lock guards this
+	users    int // those that have it open; the bucket's lock guards this
+	briefing briefing
 	founding sync.Mutex // held while a device's log is checked for an empty room
 
 	mu         sync.Mutex
@@ -140,7 +141,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 		return
 	}
 	r.store.peers.depot.Changed(next.Log)
-	r.store.peers.shares.logChanged(next.Log)
+	r.store.peers.shares.logChanged(r, len(news.Records))
 	r.store.metrics.records.Add(int64(len(news.Records)))
 	for _, s := range slices.Concat(r.sessions, r.watching()) {
 		if !s.tell(next.Log) {
@@ -158,8 +159,11 @@ func (r *room) spread(news dossier.Update, founded bool, from *peerLink) {
 	standIns := from == nil && news.Signed()
 	audience := slices.DeleteFunc(pl.team((*peerLink).listens), func(l *peerLink) bool { return !standIns && !pl.keeps(l) })
 	// Any hub may have been a keeper once, and have a piece to erase.
-	if from == nil && !founded && len(news.Records) > 0 && r.store.peers.register.Policy() != nil &&
-		slices.ContainsFunc(d.Log.Records()[d.Log.Len()-len(news.Records):], removes) {
+	erases := func(record *circle.Record) bool {
+		subject, _ := d.Log.Device(record.Subject)
+		return removes(record) && (subject.Standby || r.store.peers.register.Policy() != nil)
+	}
+	if from == nil && !founded && len(news.Records) > 0 && slices.ContainsFunc(d.Log.Records()[d.Log.Len()-len(news.Records):], erases) {
 		audience = slices.Collect(pl.others)
 	}
 	for _, h := range r.hosts {
@@ -211,6 +215,7 @@ func (r *room) enter(s *session) bool {
 	r.seats.Store(new(slices.Clone(r.sessions)))
 	s.seated.Store(true)
 	r.publish(s)
+	r.store.peers.shares.retell(r)
 	return true
 }
 

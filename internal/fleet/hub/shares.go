@@ -47,6 +47,7 @@ type shares struct {
 	// owed counts the homes whose pieces refill has yet to get.
 	owed  atomic.Int64
 	seals sealCache
+	suits suits
 }
 
 func now() share.Time { return share.At(time.Now()) }
@@ -141,11 +142,11 @@ func (s *shares) unlock(ctx context.Context, c *wire.Conn, asker org.Key, m *wir
 	allowed := false // a suspended home has an allowance
 	var unrecorded error
 	relayed := func() bool {
-		word, enough := s.hearWords(r.placement(), m)
+		word, enough := s.hearWords(r.placement(), m.Home, m.Words)
 		refusal = &wire.Refusal{Code: wire.Refilling, Reason: behindKeepers, Word: word}
 		return enough
 	}
-	err := s.update(m.Home, func(e *vault.Entry, _ bool) bool {
+	err := s.updateDevice(m.Home, func(e *vault.Entry, _ bool) bool {
 		before := e.Account
 		device, known := r.dossier().Log.Device(m.Home.Device)
 		release.Removed = known && (device.State != circle.Member || s.closed(r.dossier().Log) != nil)
@@ -273,11 +274,11 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	if refusal := s.hearLog(&session{device: home.Device, room: r}, plea.Records, verdict); refusal != nil {
 		return refusal
 	}
-	if _, known := r.dossier().Log.Device(home.Device); !known {
+	if device, known := r.dossier().Log.Device(home.Device); !known || device.Standby {
 		return errNoPiece
 	}
 	var displaced *share.Piece
-	err = s.update(home, func(e *vault.Entry, _ bool) bool {
+	err = s.updateDevice(home, func(e *vault.Entry, _ bool) bool {
 		live := r.dossier().Log.Live(home.Device)
 		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && live {
 			displaced = piece
@@ -332,14 +333,14 @@ func (s *shares) entrust(ctx context.Context, c *wire.Conn, device circle.Device
 	}
 	if m.Deposit != nil {
 		t, err := m.Deposit.Ticket.Peek()
-		if err != nil || t.Home != m.Home {
+		if err != nil || t.Home != m.Home || t.ForStandby() {
 			return wire.Refuse(wire.Denied, "the ticket is not this home's")
 		}
 		if _, refusal := s.deposit(ctx, *m.Deposit, false, running); refusal != nil {
 			return refusal
 		}
 		s.passOn(t, m.Seal)
-	} else if err := s.update(m.Home, func(e *vault.Entry, known bool) bool {
+	} else if err := s.updateDevice(m.Home, func(e *vault.Entry, known bool) bool {
 		running(e)
 		if t, err := e.Ticket.Peek(); err == nil {
 			s.passOn(t, e.Account.Seal)
@@ -413,7 +414,7 @@ func (s *shares) tellPolicy(c *wire.Conn, m *wire.AskPolicy) *wire.Refusal {
 	return nil
 }
 
-// deposit stores a member's piece or, with once, a removed device's.
+// deposit stores the piece of a member or a standby or, with once, a removed device's.
 func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also func(*vault.Entry)) (home share.Home, refusal *wire.Refusal) {
 	t, err := openTicket(d.Ticket)
 	if err != nil || len(d.Keepers) > keepers.Count {
@@ -426,8 +427,8 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 	}
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
 	err = s.update(t.Home, func(e *vault.Entry, _ bool) bool {
-		live := r.dossier().Log.Live(t.Home.Device)
-		if !live && !once {
+		live := entitled(r.dossier().Log, t)
+		if !live && (!once || t.ForStandby()) {
 			refusal = errNotMember
 			return false
 		}
@@ -439,6 +440,9 @@ func (s *shares) deposit(ctx context.Context, d share.Deposit, once bool, also f
 		also(e)
 		return true
 	})
+	if err == nil && refusal == nil {
+		err = s.recallStandby(ctx, r, t)
+	}
 	if err != nil {
 		return home, s.failed(err)
 	}
@@ -455,7 +459,7 @@ func (s *shares) noteOpening(a *share.Account, which *share.Opening, spell share
 // noteRuns takes a device's word on its runs.
 func (s *shares) noteRuns(c *wire.Conn, device circle.DeviceID, m *wire.Runs) *wire.Refusal {
 	begins, kept := m.Current != share.Run{}, false
-	err := s.update(share.HomeOf(m.Circle, device), func(e *vault.Entry, known bool) bool {
+	err := s.updateDevice(share.HomeOf(m.Circle, device), func(e *vault.Entry, known bool) bool {
 		e.Account.End(m.Ended)
 		if begins {
 			e.Account.Begin(m.Current, now())
@@ -479,7 +483,7 @@ func (s *shares) report(c *wire.Conn, m *wire.Latched) *wire.Refusal {
 		return wire.Refuse(wire.Denied, "the report is not signed by its device")
 	}
 	kept := false
-	err = s.update(locked.Home, func(e *vault.Entry, known bool) bool {
+	err = s.updateDevice(locked.Home, func(e *vault.Entry, known bool) bool {
 		if kept = known; !known || slices.Equal(e.Account.Locked, m.Locked) {
 			return false
 		}
@@ -512,7 +516,9 @@ func (s *shares) eraseRemoved(log *circle.Log) (err error) {
 // erase spares a piece that the root key has released.
 func (s *shares) erase(home share.Home) error {
 	return s.update(home, func(e *vault.Entry, _ bool) bool {
-		if e.Piece == nil || e.Once > now() {
+		if s.retired(e) {
+			return s.retire(e)
+		} else if e.Piece == nil || e.Once > now() {
 			return false
 		}
 		e.Erase()
@@ -520,8 +526,11 @@ func (s *shares) erase(home share.Home) error {
 	})
 }
 
-// logChanged erases in the background, so it may be called under a room's lock.
-func (s *shares) logChanged(log *circle.Log) {
+// logChanged is told of a room's last few records. It works in the background, so it may be called under the room's lock.
+func (s *shares) logChanged(r *room, last int) {
+	log := r.dossier().Log
+	s.standbysJoined(log, last)
+	s.retell(r)
 	if slices.ContainsFunc(log.Devices(), isGone) {
 		s.peers.running.Go(func() {
 			if err := s.eraseRemoved(log); err != nil {

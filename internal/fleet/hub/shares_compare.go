@@ -80,7 +80,7 @@ func (s *shares) standing(o occasion, home share.Home) (held wire.Testimony, wit
 		return held, nil, true
 	}
 	e, _ := s.get(home) // Whoever attends to it meets the error again.
-	if !flawless(e) || !r.dossier().Log.Live(home.Device) {
+	if !flawless(e) || !entitles(r.dossier().Log, e) {
 		return held, nil, false
 	}
 	return testimony(e), with, true
@@ -122,13 +122,13 @@ func (c *comparison) differences(ctx context.Context, l *peerLink) (homes []shar
 }
 
 // compare answers another hub.
-func (s *shares) compare(m *wire.ComparePieces) (*wire.Testimonies, error) {
+func (s *shares) compare(c *wire.Conn, m *wire.ComparePieces) (*wire.Testimonies, error) {
 	if len(m.Homes) > wire.MaxCompared {
 		return nil, wire.ErrUnexpected
 	}
 	own := &wire.Testimonies{}
 	for _, home := range m.Homes {
-		e, _ := s.get(home) // A failing disk counts as a lost piece.
+		e, _ := s.shown(home, c) // A failing disk counts as a lost piece.
 		own.Held = append(own.Held, testimony(e))
 	}
 	if own.Digest() == m.Digest {

@@ -15,20 +15,20 @@ import (
 )
 
 // listShares answers an admin. With displaced, a home's ticket is followed by those of its other generations.
-func (s *shares) listShares(m *wire.ListShares) (page *wire.Shares, err error) {
+func (s *shares) listShares(c *wire.Conn, m *wire.ListShares) (page *wire.Shares, err error) {
 	homes := m.Homes
 	if len(homes) == 0 {
-		if homes, err = s.vault.Homes(m.Shelf); err != nil {
+		if homes, err = s.vault.All(m.Shelf); err != nil {
 			return nil, err
 		}
 	}
 	page = &wire.Shares{}
 	for _, home := range homes {
-		e, err := s.get(home)
+		e, err := s.shown(home, c)
 		switch {
 		case err != nil:
 			return nil, err
-		case e == nil || s.unclaimed(e):
+		case e == nil || s.unclaimed(e) || e.Standby != nil && !m.Tickets:
 		case !m.Tickets:
 			e.Account.Hub = org.KeyOf(s.key)
 			page.Held = append(page.Held, wire.Held{Account: share.Sign(e.Account, s.key)})
@@ -95,7 +95,8 @@ func (s *shares) restore(ctx context.Context, admin *org.Cert, m *wire.Restore) 
 	for _, d := range r.Deposits {
 		deposits.Go(func() error {
 			t, _ := d.Ticket.Peek() // The deposit checks it.
-			mark := func(e *vault.Entry) { e.Unproven = slices.Contains(r.Lost, t.Home) }
+			// A standby's piece needs the owner's signature at each release anyway.
+			mark := func(e *vault.Entry) { e.Unproven = slices.Contains(r.Lost, t.Home) && !t.ForStandby() }
 			if home, refusal := s.deposit(ctx, d, r.Once, mark); refusal == nil {
 				mu.Lock()
 				defer mu.Unlock()

@@ -45,7 +45,7 @@ func (s *shares) offerMend(ctx context.Context, m *wire.Mend) {
 	kept, _ := s.partners(m.Home)
 	for _, l := range kept {
 		peer := l.out.Load()
-		if peer == nil {
+		if peer == nil || peer.Before5() && s.isStandby(m.Home) {
 			continue
 		}
 		failed := peer.Overdue()
@@ -185,7 +185,7 @@ func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, check
 	defer s.store.release(r)
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
 	err := s.update(ticket.Home, func(e *vault.Entry, _ bool) bool {
-		if !r.dossier().Log.Live(ticket.Home.Device) || !lacks(e, ticket.Generation) {
+		if !entitled(r.dossier().Log, ticket) || !lacks(e, ticket.Generation) {
 			return false
 		}
 		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), keysOf(ticket.Holders(r.placement().list))
@@ -196,6 +196,9 @@ func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, check
 		e.Unchecked = !checked
 		return true
 	})
+	if err == nil {
+		err = s.recallStandby(ctx, r, ticket)
+	}
 	if err != nil {
 		_ = s.failed(err)
 	}
@@ -234,15 +237,15 @@ func (s *shares) partnerFor(asker *peerLink, m *wire.AskPart) *peerLink {
 
 // part answers another keeper. The mask comes from the connection between the two that hold
 // pieces, which the one with the lower key has dialled.
-func (s *shares) part(ctx context.Context, asker *peerLink, m *wire.AskPart) (*wire.Part, error) {
+func (s *shares) part(ctx context.Context, asker *peerLink, c *wire.Conn, m *wire.AskPart) (*wire.Part, error) {
 	self, home, partner := org.KeyOf(s.key), m.Home, s.partnerFor(asker, m)
 	r := s.store.open(home.Circle)
 	defer s.store.release(r)
 	if partner == nil || !r.placement().keeps(nil) && (s.peers.consult(ctx, r) != sure || !s.keepersVouch(ctx, home)) {
 		return nil, errNoPart
 	}
-	e, err := s.get(home)
-	if err != nil || e == nil || !e.Sound() || e.Piece.Whole || !r.dossier().Log.Live(home.Device) {
+	e, err := s.shown(home, c)
+	if err != nil || !entitles(r.dossier().Log, e) || !e.Sound() || e.Piece.Whole {
 		return nil, errNoPart
 	}
 	held := vault.Displaced{Piece: e.Piece, Ticket: e.Ticket}

@@ -30,12 +30,12 @@ func (s *shares) lacking() error {
 	return nil
 }
 
-// pieceless returns the members of this hub's circles of whose shares it has no piece. Some have no share at all.
+// pieceless returns the members and standbys of this hub's circles of whose shares it has no piece. Some have no share at all.
 func (s *shares) pieceless() []share.Home {
 	homes := map[share.Home]bool{}
 	for r := range s.store.all {
 		if r.placement().keeps(nil) {
-			for _, d := range r.dossier().Log.Members() {
+			for _, d := range slices.Concat(r.dossier().Log.Members(), r.dossier().Log.Standbys()) {
 				homes[share.HomeOf(r.id, d.ID)] = true
 			}
 		}
@@ -107,7 +107,9 @@ func (s *shares) holdings(ctx context.Context, homes []share.Home) map[share.Hom
 	}
 	calls.Wait()
 	guarded := s.register.Policy().NeedsHub()
-	maps.DeleteFunc(found, func(_ share.Home, h holding) bool { return h.sound == 0 && (h.silent == 0 || !guarded) })
+	maps.DeleteFunc(found, func(home share.Home, h holding) bool {
+		return h.sound == 0 && (h.silent == 0 || !guarded && !s.isStandby(home))
+	})
 	return found
 }
 

@@ -34,7 +34,7 @@ var errStranger = wire.Refuse(wire.Denied, "nobody whom the hub knows has let th
 // reserve takes the piece of a device that has yet to become a member.
 func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.DeviceID, m *wire.Reserve) *wire.Refusal {
 	t, err := openTicket(m.Deposit.Ticket)
-	if err != nil || t.Home.Device != device || len(m.Deposit.Keepers) > keepers.Count {
+	if err != nil || t.Home.Device != device || t.ForStandby() || len(m.Deposit.Keepers) > keepers.Count {
 		return wire.Refuse(wire.Denied, "the deposit is malformed")
 	}
 	d := &session{device: device, room: s.store.open(t.Home.Circle)}
@@ -50,6 +50,9 @@ func (s *shares) reserve(ctx context.Context, c *wire.Conn, device circle.Device
 	err = s.update(t.Home, func(e *vault.Entry, known bool) bool {
 		log := d.room.dossier().Log
 		switch _, former := log.Device(device); {
+		case e.Standby != nil:
+			refusal = errStranger
+			return false
 		case log.Live(device):
 			refusal = wire.Refuse(wire.Refilling, "it has yet to hear that this device was removed")
 			return false
@@ -87,17 +90,17 @@ func (s *shares) turnsOf(user string, proven bool) *rate.Limiter {
 	return turns.(*rate.Limiter)
 }
 
-// expected returns the user of a device that may found its circle, or that a member may have invited.
+// expected returns the user of a device that may found its circle, or that a member or a standby may admit.
 func (s *shares) expected(d *session, m *wire.Reserve, v verdict) (user string, _ *wire.Refusal) {
 	if known := d.room.dossier(); known.Log.Len() > 0 {
 		if members := known.Log.Members(); len(m.Pass) == 0 && len(members) > 0 {
 			return known.User(), s.barred(&session{device: members[0].ID, room: d.room})
 		}
 		pass, err := m.Pass.Open()
-		if err != nil || pass.Home != share.HomeOf(d.room.id, d.device) || !known.Log.Live(pass.Sponsor) {
+		if err != nil || pass.Home != share.HomeOf(d.room.id, d.device) || !known.Log.Live(pass.Sponsor) && !known.Log.Serves(pass.Sponsor) {
 			return "", errStranger
 		}
-		return known.User(), s.barred(&session{device: pass.Sponsor, room: d.room})
+		return known.User(), s.shutOut(known.Log)
 	}
 	first, refusal := s.checkFounding(d, m.Founding, v)
 	if refusal != nil {

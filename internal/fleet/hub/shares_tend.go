@@ -30,16 +30,16 @@ func testimony(e *vault.Entry) wire.Testimony {
 	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
 	return wire.Testimony{
 		Sound: e.Sound(), Whole: e.Piece.Whole, Generation: ticket.Generation,
-		Unheard: !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
+		Unheard: e.Standby == nil && !e.Account.Seal.Covers(ticket.Generation), Broken: e.Account.Seal.Broken,
 		Unchecked: e.Unchecked, Unproven: e.Unproven, Noted: e.Noted, KnowsSites: ticket.KnowsSites(), Spare: e.Spare,
 	}
 }
 
-// testify answers another hub.
-func (s *shares) testify(home share.Home) (*wire.Testimony, error) {
-	e, err := s.get(home)
+// testify answers another hub, or with no connection this one.
+func (s *shares) testify(home share.Home, to *wire.Conn) (*wire.Testimony, error) {
+	e, err := s.shown(home, to)
 	t := testimony(e)
-	if t.Sound { // A device that seals its share again to a new root key hands in the ticket only if it is asked.
+	if t.Sound && e.Standby == nil { // A device that seals its share again to a new root key hands in the ticket only if it is asked.
 		ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
 		t.Unheard = t.Unheard || s.register.Policy().Outdates(ticket.Policy)
 	}
@@ -54,7 +54,7 @@ func (s *shares) poll(ctx context.Context, home share.Home) (*org.HubList, map[o
 	for _, place := range keepers.First(pl.order) {
 		var answer *wire.Testimony
 		if l := pl.links[place]; l == nil {
-			answer, _ = s.testify(home) // A failing disk counts as a lost piece.
+			answer, _ = s.testify(home, nil) // A failing disk counts as a lost piece.
 		} else if peer := l.out.Load(); peer != nil && !peer.Overdue() {
 			answer, _ = wire.Call[wire.Testimony](ctx, peer, &wire.Witness{Home: home}) // The link reports its own failure.
 		}
@@ -148,14 +148,14 @@ func (s *shares) advise(ctx context.Context, d *session) {
 // started, the policy or the list has changed, the disk has proved to be rolled back, or an hour has passed.
 func (s *shares) follow(ctx context.Context, act func(context.Context, occasion)) {
 	type basis struct {
-		policy, bounded *org.Notice
-		roster          *roster
-		era             int64
+		policy, bounded, rescuing *org.Notice
+		roster                    *roster
+		era                       int64
 	}
 	var before basis
 	var known []*wire.Caller
 	for last := (time.Time{}); pace.Sleep(ctx, lookEvery); {
-		current := basis{s.register.Policy(), s.register.Bounded(), s.peers.roster.Load(), s.marks.Era()}
+		current := basis{s.register.Policy(), s.register.Bounded(), s.register.Rescuing(), s.peers.roster.Load(), s.marks.Era()}
 		var met []*peerLink
 		var callers []*wire.Caller
 		for l := range current.roster.others {
@@ -182,6 +182,9 @@ func (s *shares) adviseAll(ctx context.Context, o occasion) {
 	advise := func(d *session) { devices.Go(func() error { s.advise(ctx, d); return nil }) }
 	guarded := map[share.Home]*session{}
 	for r := range s.store.all {
+		if (o.met == nil || r.briefing.keeperAway.Load()) && len(s.audience(r)) > 0 {
+			devices.Go(func() error { s.followStandbys(ctx, r); return nil })
+		}
 		if seats := r.seats.Load(); seats != nil {
 			for _, d := range *seats {
 				if o.met == nil {
@@ -209,7 +212,7 @@ func (s *shares) sweep(ctx context.Context, o occasion) {
 // homes yields all that have a file.
 func (s *shares) homes(yield func(share.Home) bool) {
 	for shelf := range vault.Shelves {
-		listed, err := s.vault.Homes(uint8(shelf))
+		listed, err := s.vault.All(uint8(shelf))
 		if err != nil {
 			_ = s.failed(err)
 		}
@@ -224,7 +227,9 @@ func (s *shares) homes(yield func(share.Home) bool) {
 func (s *shares) tend(ctx context.Context, home share.Home) error {
 	s.unmended.Delete(home)
 	e, err := s.get(home)
-	if e == nil || e.Piece == nil {
+	if e != nil && s.retired(e) {
+		return s.erase(home)
+	} else if e == nil || e.Piece == nil {
 		return err
 	}
 	r := s.store.open(home.Circle)

@@ -20,7 +20,7 @@ func (s *shares) offerWhole(ctx context.Context, e *vault.Entry) {
 	ro := s.peers.roster.Load()
 	for l := range ro.others {
 		peer := l.out.Load()
-		if !share.Unsplit(ro.list) || peer == nil || peer.Overdue() {
+		if !share.Unsplit(ro.list) || peer == nil || peer.Overdue() || e.Standby != nil && peer.Before5() {
 			continue
 		}
 		m := &wire.Mend{Home: e.Account.Home, Generation: testimony(e).Generation}

@@ -168,6 +168,9 @@ func (d *desk) count(m *wire.Count) (wire.Message, error) {
 		if len(m.Sieves) > 0 {
 			g.addContacts(now)
 		}
+		for _, standby := range g.Log.Standbys() {
+			g.members = append(g.members, dossier.Listed{ID: standby.ID, State: standby.State})
+		}
 		counts.Add(dossier.Listing{Circle: r.id, User: g.User(), Devices: g.members}, g.summary.Name, g.summary.Joined, m.Sieves)
 	}
 	for i, sifted := range counts.Sifted {

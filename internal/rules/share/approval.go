@@ -3,6 +3,7 @@ package share
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"time"
 
 	"lockbox/internal/rules/org"
@@ -72,4 +73,16 @@ type Rescue struct {
 	Approval Signed[Approval]
 	Name     string // that the machine gave
 	Released Time   // when it was last given the piece, or 0
+}
+
+// MergeRescues adds some rescues to a list, which it may change. There is one for each approval, with its last release.
+func MergeRescues(list []Rescue, more ...Rescue) []Rescue {
+	for _, r := range more {
+		if i := slices.IndexFunc(list, func(had Rescue) bool { return slices.Equal(had.Approval, r.Approval) }); i >= 0 {
+			list[i].Released = max(list[i].Released, r.Released)
+		} else {
+			list = append(list, r)
+		}
+	}
+	return list
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"testing"
+	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/org"
 )
 
@@ -46,6 +48,25 @@ func FuzzPiece(f *testing.F) {
 		pieces := map[org.Key]Piece{{1}: lie, {2}: s.Piece(list, org.Key{2}), {3}: s.Piece(list, org.Key{3})}
 		if got, ok := Combine(pieces, func(got Share) bool { return got == s }); !ok || got != s {
 			t.Fatal("two honest pieces did not give the share")
+		}
+	})
+}
+
+func FuzzRescueStatements(f *testing.F) {
+	private := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	key, home := org.KeyOf(private), HomeOf([32]byte{1}, [32]byte(org.KeyOf(private)))
+	proof := Sign(Proof{Owner: key, Hub: org.Key{1}}, private)
+	ticket := Sign(Ticket{Home: home, Asker: org.Nobody, Secret: []byte{1}}, private)
+	approval := Approve(must.Get(org.CertifyAdmin(private, "desk", key)), private, home, time.Unix(1e9, 0))
+	for _, seed := range [][]byte{proof, ticket, approval, Sign(Approval{}, private)} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		opensOnlyAsSigned[Proof](t, data, key, proof)
+		opensOnlyAsSigned[Ticket](t, data, key, ticket)
+		opensOnlyAsSigned[Approval](t, data, key, approval)
+		if a, by, err := OpenApproval(data); err == nil && (by.Key != a.signer() || a.Check(time.Unix(1e9, 0)) == nil && a.Check(time.Unix(1e9+90_000, 0)) == nil) {
+			t.Fatalf("%+v of %+v is not its signer's, or lasts over a day", a, by)
 		}
 	})
 }

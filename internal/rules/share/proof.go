@@ -37,6 +37,11 @@ func (t Ticket) Check(hub org.Key, p Piece) (known, right bool) {
 	return known, known && t.Pieces[i] == p.commitment(hub)
 }
 
+// Commits reports whether the ticket says that a hub's piece, split or whole, is p.
+func (t Ticket) Commits(hub org.Key, p Piece) bool {
+	return slices.Contains(t.Pieces, p.commitment(hub)) && p.Whole == (len(t.Pieces) < keepers.Count)
+}
+
 // Identity is the same for two tickets that differ only in their commitments.
 func (t Ticket) Identity() []byte {
 	t.Pieces = nil

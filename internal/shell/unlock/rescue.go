@@ -6,8 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -77,7 +75,6 @@ type Standby struct {
 	Ticket share.Ticket
 	Share  share.Share
 	Lodged time.Time // when the keepers got the share, by their clocks; zero if they have forgotten
-	From   []org.Key // the keepers that have released their pieces to this machine
 }
 
 // The errors of a rescue that callers may tell apart. Any other refusal has the hub's words.
@@ -117,15 +114,10 @@ type attempt struct {
 	approved chan struct{} // is closed when there first is one
 	lapsed   bool
 	words    map[org.Key]share.Signed[share.Word]
-	heard    map[org.Key]word
-	broken   error // no proof can be had
+	given    map[org.Key]*wire.Rescued
+	errs     map[org.Key]error // each hub's latest; nil until the first, and while it holds the request
+	broken   error             // no proof can be had
 	told     Progress
-}
-
-// A word is a hub's latest. It is zero until the first, and while the hub holds the request.
-type word struct {
-	given *wire.Rescued
-	err   error
 }
 
 func (a *attempt) update(change func()) {
@@ -138,7 +130,7 @@ func (a *attempt) update(change func()) {
 func (a *attempt) run(ctx context.Context) (*Rescued, error) {
 	list := a.List
 	a.changed, a.approved, a.approval = make(chan struct{}, 1), make(chan struct{}), nil
-	a.words, a.heard = map[org.Key]share.Signed[share.Word]{}, map[org.Key]word{}
+	a.words, a.given, a.errs = map[org.Key]share.Signed[share.Word]{}, map[org.Key]*wire.Rescued{}, map[org.Key]error{}
 	var askers sync.WaitGroup
 	defer askers.Wait()
 	asking, stop := context.WithCancel(ctx)
@@ -147,37 +139,37 @@ func (a *attempt) run(ctx context.Context) (*Rescued, error) {
 		askers.Go(func() { a.pester(asking, list, hub) })
 	}
 	var best *Rescued
-	var enough, all <-chan time.Time
-	for patience, impatient, approved := time.After(a.Patience), a.Patience <= 0, a.approved; ; {
+	var enough <-chan time.Time
+	var patience <-chan time.Time
+	for approved, impatient := false, false; ; {
+		if now := a.isApproved(); patience == nil || now != approved { // Patience begins again with the approval.
+			patience, impatient, approved = time.After(a.Patience), false, now
+		}
 		select {
 		case <-a.changed:
-		case <-approved:
-			patience, impatient, approved = time.After(a.Patience), a.Patience <= 0, nil
 		case <-patience:
 			impatient = true
 		case <-enough:
 			return best, nil
-		case <-all:
-			return best, nil
 		case <-ctx.Done():
 			return nil, a.unfinished(ctx.Err())
 		}
-		rescued, pending, err := a.review(list, impatient)
-		if best = cmp.Or(rescued, best); best == nil && err != nil {
+		rescued, pending, err := a.review(list, impatient && a.isApproved() == approved)
+		best = cmp.Or(rescued, best)
+		if best == nil && err != nil {
 			return nil, err
-		} else if best == nil {
-			continue
-		} else if !pending {
+		} else if best != nil && (!pending || len(best.Standbys) == len(best.Log.Serving())) {
 			return best, nil
-		}
-		// The last keeper may have a piece of another standby, and its depot serves only a machine that it has released to.
-		if enough == nil {
+		} else if best != nil && enough == nil { // The last keeper may have a piece of another standby.
 			enough = time.After(roundTime)
 		}
-		if all == nil && len(best.Standbys) == len(best.Log.Serving()) {
-			all = time.After(hedge)
-		}
 	}
+}
+
+func (a *attempt) isApproved() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.approval != nil
 }
 
 // hubsToAsk is called with the lock.
@@ -199,11 +191,11 @@ func (a *attempt) review(list *org.HubList, impatient bool) (_ *Rescued, pending
 	var errs []error
 	inReach := 0
 	for _, hub := range hubs {
-		switch w := a.heard[hub.Key]; {
-		case w.given != nil:
-			given[hub.Key] = w.given
-		case w.err != nil:
-			errs = append(errs, w.err)
+		switch {
+		case a.given[hub.Key] != nil:
+			given[hub.Key] = a.given[hub.Key]
+		case a.errs[hub.Key] != nil:
+			errs = append(errs, a.errs[hub.Key])
 			continue
 		default:
 			pending = true
@@ -225,7 +217,8 @@ func (a *attempt) review(list *org.HubList, impatient bool) (_ *Rescued, pending
 
 func (a *attempt) report(short bool) {
 	p := Progress{Circle: a.circle, Code: circle.RescueCode(a.circle, circle.IDOf(a.Key)), Approved: a.approval != nil, Short: short}
-	if p.Lapsed = a.lapsed && !p.Approved; p != a.told && a.Progress != nil {
+	p.Lapsed = a.lapsed && !p.Approved
+	if p != a.told && a.Progress != nil {
 		a.Progress(p)
 	}
 	a.told = p
@@ -239,7 +232,7 @@ func (a *attempt) unfinished(err error) error {
 	case a.told.Code == "" || a.told.Approved:
 		errs := []error{err}
 		for _, hub := range a.hubsToAsk(a.List) {
-			errs = append(errs, a.heard[hub.Key].err)
+			errs = append(errs, a.errs[hub.Key])
 		}
 		return fmt.Errorf("too few of the circle's keepers have answered: %w", errors.Join(errs...))
 	case a.told.Lapsed:
@@ -271,9 +264,8 @@ func (a *attempt) combine(given map[org.Key]*wire.Rescued) *Rescued {
 		if lodged != 0 {
 			s.Lodged = lodged.Time()
 		}
-		var fits bool
-		if s.Share, fits = share.Combine(pieces, func(candidate share.Share) bool { return a.Fits(home, candidate) }); fits {
-			s.From = slices.Collect(maps.Keys(pieces))
+		if whole, fits := share.Combine(pieces, func(candidate share.Share) bool { return a.Fits(home, candidate) }); fits {
+			s.Share = whole
 			rescued.Standbys = append(rescued.Standbys, s)
 		}
 	}

@@ -3,6 +3,7 @@ package unlock
 // A rescue's conversation with one hub, and what the hubs' refusals add up to.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -21,7 +23,8 @@ const lastPause = 4 * time.Second
 // errCarry ends a wait at a keeper, to show it the approval that another has.
 var errCarry = errors.New("another keeper has the approval")
 
-// pester asks one hub until it has given its pieces, or proves to be no keeper.
+// pester asks one hub until it has given its pieces, or proves to be no keeper. One that goes by words is
+// asked even then, since the other may need a newer word.
 func (a *attempt) pester(ctx context.Context, list *org.HubList, hub org.Hub) {
 	for pause := roundPause; ctx.Err() == nil; {
 		given, err := a.ask(ctx, list, hub)
@@ -30,15 +33,23 @@ func (a *attempt) pester(ctx context.Context, list *org.HubList, hub org.Hub) {
 		} else if errors.Is(err, errCarry) {
 			continue
 		}
-		refusal, _ := errors.AsType[*wire.Refusal](err)
-		hasWord, wanted := refusal != nil && refusal.Word != nil, false
+		var word share.Signed[share.Word]
+		if refusal, ok := errors.AsType[*wire.Refusal](err); ok {
+			word = refusal.Word
+		} else if given != nil {
+			word = given.Word
+		}
+		wanted := false
 		a.update(func() {
-			if hasWord {
-				a.words[hub.Key], pause = refusal.Word, roundPause // Nonces do not last.
+			if word != nil {
+				a.words[hub.Key] = word
 			}
-			a.heard[hub.Key], wanted = word{given: given, err: err}, slices.ContainsFunc(a.hubsToAsk(list), hub.Is)
+			if given != nil {
+				a.given[hub.Key] = given
+			}
+			a.errs[hub.Key], wanted = err, slices.ContainsFunc(a.hubsToAsk(list), hub.Is)
 		})
-		if given != nil || !wanted {
+		if given != nil && word == nil || !wanted {
 			return
 		}
 		pace.Sleep(ctx, pace.Jitter(pause))
@@ -49,6 +60,7 @@ func (a *attempt) pester(ctx context.Context, list *org.HubList, hub org.Hub) {
 // ask makes one connection, which lasts for as long as the hub holds the request.
 func (a *attempt) ask(ctx context.Context, list *org.HubList, hub org.Hub) (given *wire.Rescued, err error) {
 	var shown bool
+	var carry <-chan struct{}
 	hello := func(c *wire.Conn) (wire.Message, error) {
 		proof, err := c.ProofFor(hub.Key, circle.IDOf(a.Key))
 		if err != nil {
@@ -57,10 +69,9 @@ func (a *attempt) ask(ctx context.Context, list *org.HubList, hub org.Hub) (give
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		m := &wire.Rescue{Hubs: wire.ListDigest(list), User: a.User, Circle: a.circle, Name: a.Name, Version: a.Version, Approval: a.approval}
-		m.Words, shown = slices.Collect(maps.Values(a.words)), a.approval != nil
-		if m.Proof, err = a.Prove(proof); err != nil {
-			a.broken = err
-		}
+		m.Words, shown, carry = slices.Collect(maps.Values(a.words)), a.approval != nil, a.approved
+		m.Proof, err = a.Prove(proof)
+		a.broken = cmp.Or(a.broken, err)
 		return m, err
 	}
 	opening, cancel := context.WithTimeout(ctx, roundTime)
@@ -69,18 +80,17 @@ func (a *attempt) ask(ctx context.Context, list *org.HubList, hub org.Hub) (give
 	if err != nil {
 		return nil, err
 	}
-	a.hear(hub, first)
+	a.hear(hub, first, shown)
 	caller := wire.NewCaller(c, func(m wire.Message) error {
 		switch m := m.(type) {
 		case *wire.Awaiting:
-			a.hear(hub, m)
+			a.hear(hub, m, shown)
 			return nil
 		case *wire.Rescued:
 			given = m
 		}
 		return wire.ErrUnexpected
 	})
-	carry := a.approved
 	if shown || first.Approval != nil {
 		carry = nil
 	}
@@ -94,7 +104,8 @@ func (a *attempt) ask(ctx context.Context, list *org.HubList, hub org.Hub) (give
 			err = errCarry
 		}
 	}
-	if caller.Stop(); given != nil {
+	caller.Stop()
+	if given != nil {
 		return given, nil
 	} else if err == nil {
 		err = fmt.Errorf("hub %s: %w", hub.Addr, caller.Err())
@@ -110,20 +121,22 @@ func (a *attempt) learn(data []byte) {
 	})
 }
 
-func (a *attempt) hear(hub org.Hub, m *wire.Awaiting) {
+// hear takes a keeper's word on a request, which may have shown it the approval.
+func (a *attempt) hear(hub org.Hub, m *wire.Awaiting, shown bool) {
 	a.update(func() {
-		if a.circle == (circle.ID{}) {
-			a.circle = m.Circle
-		}
-		if m.Circle != a.circle {
-			a.heard[hub.Key] = word{err: fmt.Errorf("hub %s has another circle with that phrase", hub.Addr)}
-			return
-		}
-		a.heard[hub.Key], a.lapsed = word{}, a.lapsed || m.Lapsed
-		if m.Approval != nil && a.approval == nil {
+		a.circle = cmp.Or(a.circle, m.Circle)
+		switch {
+		case m.Circle != a.circle:
+			a.errs[hub.Key] = fmt.Errorf("hub %s has another circle with that phrase", hub.Addr)
+		case m.Approval == nil:
+			a.errs[hub.Key], a.lapsed = nil, a.lapsed || m.Lapsed
+			if m.Lapsed && shown && a.approval != nil {
+				a.approval, a.approved = nil, make(chan struct{})
+			}
+		case a.approval == nil:
+			a.approval = m.Approval
 			close(a.approved)
-		}
-		if m.Approval != nil {
+		default: // Its last error stands until it has answered.
 			a.approval = m.Approval
 		}
 	})

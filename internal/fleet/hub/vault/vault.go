@@ -1,4 +1,4 @@
-// Package vault is a hub's store of unlock shares: one small file for each home.
+// Package vault is a hub's store of unlock shares: one small file for each home, and for each standby.
 //
 // A file is replaced whole, so an erased piece is in no file, and none is kept in
 // memory. Each names its own time of birth, by which a copy or a restored backup
@@ -29,7 +29,10 @@ import (
 )
 
 const (
-	dir     = "shares"
+	// Standbys' files are apart, since any file in devicesDir shows that there has been an unlock policy. A hub of 0.3.1 reads only those.
+	devicesDir  = "shares"
+	standbysDir = "standbys"
+
 	version = 1
 	// Shelves is the number of directories, one for each first byte of a circle's id.
 	Shelves = 256
@@ -66,6 +69,8 @@ type Entry struct {
 	Listed uint64
 	// Former has the hubs that an earlier deposit of this generation named as keepers, and the last does not.
 	Former []FormerKeeper
+	// Standby is set from when the entry first has a standby's ticket.
+	Standby *Standby
 }
 
 // A FormerKeeper has been given a piece, which may be the whole share.
@@ -134,15 +139,24 @@ type Vault struct {
 // New returns the vault in a hub's home. A file of another era counts as a copy.
 func New(fsys disk.FS, era func() int64) *Vault { return &Vault{fsys: fsys, era: era} }
 
-func shelfName(shelf uint8) string { return fmt.Sprintf("%s/%02x", dir, shelf) }
+func shelfName(dir string, shelf uint8) string { return fmt.Sprintf("%s/%02x", dir, shelf) }
 
-func fileName(h share.Home) string {
-	return fmt.Sprintf("%s/%x%x", shelfName(h.Circle[0]), h.Circle[:], h.Device[:])
+func fileName(dir string, h share.Home) string {
+	return fmt.Sprintf("%s/%x%x", shelfName(dir, h.Circle[0]), h.Circle[:], h.Device[:])
 }
 
-// Homes lists those on one shelf.
-func (v *Vault) Homes(shelf uint8) (homes []share.Home, err error) {
-	names, err := v.fsys.List(shelfName(shelf))
+// Homes lists the devices on one shelf.
+func (v *Vault) Homes(shelf uint8) ([]share.Home, error) { return v.list(devicesDir, shelf) }
+
+// All lists the standbys too.
+func (v *Vault) All(shelf uint8) ([]share.Home, error) {
+	devices, err := v.Homes(shelf)
+	standbys, otherErr := v.list(standbysDir, shelf)
+	return append(devices, standbys...), errors.Join(err, otherErr)
+}
+
+func (v *Vault) list(dir string, shelf uint8) (homes []share.Home, err error) {
+	names, err := v.fsys.List(shelfName(dir, shelf))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
@@ -172,7 +186,7 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	lock.Lock()
 	defer lock.Unlock()
 	era := v.era()
-	e, copied, err := v.read(h, era)
+	e, dir, copied, err := v.find(h, era)
 	if err != nil {
 		return fmt.Errorf("read a share: %w", err)
 	}
@@ -192,12 +206,18 @@ func (v *Vault) Update(h share.Home, change func(e *Entry, known bool) bool) err
 	if !change(e, known) && !copied {
 		return nil
 	}
+	if t, _ := e.Ticket.Peek(); t.ForStandby() && e.Standby == nil {
+		e.Standby = &Standby{}
+	}
+	if !known && e.Standby != nil {
+		dir = standbysDir
+	}
 	if !known {
-		err = errors.Join(v.fsys.Mkdir(dir), v.fsys.Mkdir(shelfName(h.Circle[0])), v.fsys.SyncDir(dir), v.fsys.SyncDir(path.Dir(dir)))
+		err = errors.Join(v.fsys.Mkdir(dir), v.fsys.Mkdir(shelfName(dir, h.Circle[0])), v.fsys.SyncDir(dir), v.fsys.SyncDir(path.Dir(dir)))
 	}
 	if err == nil {
 		e.Account.Holds = e.Piece != nil
-		err = disk.WriteNewborn(v.fsys, fileName(h), func(born int64) []byte { e.Born = born ^ era; return seal(e) })
+		err = disk.WriteNewborn(v.fsys, fileName(dir, h), func(born int64) []byte { e.Born = born ^ era; return seal(e) })
 	}
 	if err != nil {
 		return fmt.Errorf("write a share: %w", err)
@@ -210,10 +230,11 @@ func (v *Vault) Unreserve(h share.Home) error {
 	lock := &v.locks[h.Circle[0]]
 	lock.Lock()
 	defer lock.Unlock()
-	if e, _, err := v.read(h, v.era()); e == nil || e.Reserved == 0 {
+	e, dir, _, err := v.find(h, v.era())
+	if e == nil || e.Reserved == 0 {
 		return err
 	}
-	return disk.Remove(v.fsys, fileName(h))
+	return disk.Remove(v.fsys, fileName(dir, h))
 }
 
 // seal returns the content of a file.
@@ -234,9 +255,19 @@ func unseal(data []byte, v any) (bool, error) {
 	return cbor.Unmarshal(data[1:end], v) == nil, nil
 }
 
+// find is read in both directories. It returns the one that has the entry, or else devicesDir.
+func (v *Vault) find(h share.Home, era int64) (e *Entry, dir string, copied bool, err error) {
+	for _, dir := range []string{devicesDir, standbysDir} {
+		if e, copied, err := v.read(dir, h, era); e != nil || err != nil {
+			return e, dir, copied, err
+		}
+	}
+	return nil, devicesDir, false, nil
+}
+
 // read returns nil for a file that is absent or damaged. Either is a lost piece.
-func (v *Vault) read(h share.Home, era int64) (e *Entry, copied bool, err error) {
-	data, born, err := disk.ReadWithBirth(v.fsys, fileName(h))
+func (v *Vault) read(dir string, h share.Home, era int64) (e *Entry, copied bool, err error) {
+	data, born, err := disk.ReadWithBirth(v.fsys, fileName(dir, h))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, false, nil
 	} else if err != nil {

@@ -30,7 +30,7 @@ func (d *Dossier) Summary() Summary {
 		changed(r.Time)
 	}
 	for _, r := range d.Log.Records() {
-		if changed(r.Time); r.Kind == circle.Evict {
+		if changed(r.Date().Unix()); r.Kind == circle.Evict {
 			if d.Waits(r.ID) {
 				s.Waiting = append(s.Waiting, r.Time)
 			}

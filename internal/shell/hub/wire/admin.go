@@ -193,6 +193,17 @@ func (m *Listings) AddDeposited() {
 	}
 }
 
+// StandbysAsMembers gives each standby the state that an admin before version 5 finds for it in the log.
+func (m *Listings) StandbysAsMembers() {
+	for _, l := range m.Circles {
+		for i, d := range l.Devices {
+			if d.State == circle.Standby {
+				l.Devices[i].State = circle.Member
+			}
+		}
+	}
+}
+
 // MarshalCBOR leaves out the last fields if they are nil.
 func (m Listings) MarshalCBOR() ([]byte, error) { return tuple.Marshal(&m, 2) }
 

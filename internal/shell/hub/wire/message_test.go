@@ -32,6 +32,11 @@ func FuzzDecode(f *testing.F) {
 	f.Add(Encode(1, &Memory{PolicyLost: true}))
 	f.Add(Encode(0, &Policy{Notice: []byte{1}, Bounds: []byte{2}}))
 	f.Add(Encode(0, &Receipts{Receipts: []Receipt{{Signature: []byte{1}}}}))
+	f.Add(Encode(0, &Lodge{Records: [][]byte{{1}}, Ticket: []byte{1}, Piece: &deposit.Piece}))
+	f.Add(Encode(0, &Rescue{User: "ann", Proof: []byte{1}, Words: []share.Signed[share.Word]{{1}}}))
+	f.Add(Encode(0, &Rescued{Pieces: []StandbyPiece{{Lodged: 1}}}))
+	f.Add(Encode(1, &Rescues{Waiting: []WaitingMachine{{Name: "new"}}}))
+	f.Add(Encode(0, &Standbys{Held: []Standby{{Holders: []org.Key{{1}}, Rescues: []share.Rescue{{Released: 1}}}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		call, m, err := Decode(frame)
 		if err != nil {

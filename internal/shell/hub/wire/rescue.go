@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -23,7 +22,7 @@ type Lodge struct {
 	_       struct{} `cbor:",toarray"`
 	Hubs    []byte
 	Records [][]byte // of the circle's log, which the keeper hears first
-	Notice  []byte   // of kind org.Rescuing, likewise
+	Notice  []byte   // with a piece, that of kind org.Rescuing
 	Ticket  share.Signed[share.Ticket]
 	Piece   *share.Piece
 }
@@ -87,6 +86,7 @@ type Rescued struct {
 	_       struct{} `cbor:",toarray"`
 	Records [][]byte
 	Pieces  []StandbyPiece
+	Word    share.Signed[share.Word] // if it has gone by another keeper's, which may still need this one
 }
 
 // A StandbyPiece is one keeper's, of one standby's share.
@@ -177,13 +177,7 @@ func (s *Standby) include(other Standby) {
 	if s.Ticket == nil {
 		s.Ticket = other.Ticket
 	}
-	for _, r := range other.Rescues {
-		if i := slices.IndexFunc(s.Rescues, func(had share.Rescue) bool { return slices.Equal(had.Approval, r.Approval) }); i >= 0 {
-			s.Rescues[i].Released = max(s.Rescues[i].Released, r.Released)
-		} else {
-			s.Rescues = append(s.Rescues, r)
-		}
-	}
+	s.Rescues = share.MergeRescues(s.Rescues, other.Rescues...)
 }
 
 // Of returns what is told of one standby, which is nothing if m is nil.

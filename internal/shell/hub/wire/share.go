@@ -143,7 +143,7 @@ type Policy struct {
 	Noted share.Generation
 	// Bounds is the newest notice of the fleet's bounds, if there is one.
 	Bounds []byte
-	// Rescuing is the newest notice of that kind, in answer to AskPolicy.
+	// Rescuing is the newest notice of that kind, in answer to AskPolicy or as a hello.
 	Rescuing []byte
 }
 

@@ -124,8 +124,11 @@ type Counts struct {
 
 // Add counts a circle, given the Name and Joined of its summary. Sifted must be as long as sieves.
 func (c *Counts) Add(l dossier.Listing, name uint64, joined int64, sieves []dossier.Sieve) {
-	members := 0
+	members, standbys := 0, 0
 	for _, d := range l.Devices {
+		if d.State == circle.Standby {
+			standbys++
+		}
 		if d.State != circle.Member {
 			continue
 		}
@@ -137,7 +140,8 @@ func (c *Counts) Add(l dossier.Listing, name uint64, joined int64, sieves []doss
 		}
 	}
 	if c.Circles, c.Members = c.Circles+1, c.Members+members; len(sieves) == 0 {
-		if c.Names.Add(name, members, joined); members == 1 {
+		c.Names.Add(name, members+standbys, joined) // A circle with a standby has not ended.
+		if members == 1 {
 			c.Alone = append(c.Alone, Named{Circle: l.Circle, User: l.User})
 		}
 	}
