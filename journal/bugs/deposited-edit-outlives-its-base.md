@@ -16,10 +16,20 @@ A member was first taken to have a version only if its report or the listing sai
 A depositor builds on no version that has two successors, so an edit that comes after the deletion goes whole.
 At first it asked that only as it chose the base. A deletion that was deposited during the upload then freed the base, and the edit was called deposited and lost. It now asks again as it seals, and starts over without the base. The chunks that have left are not sent twice.
 
+Three more ways to lose the base were found by reading, and each was then reproduced.
+
+| How | Fix |
+|---|---|
+| The difference is sealed, and the holder deposits its deletion and leaves before the parcel arrives. | A difference counts as deposited only once the depot has listed it, and every header that waits there has been taken. If one of those replaces the base, the edit is deposited again, whole. So it is if the depot has headers that cannot be taken. |
+| The deletion has been collected, but waits here behind a large file, so the tree does not count it as a successor. | What a waiting version replaces is no base. |
+| The base is in a unit, and its history ends before a label has named it. | It is kept like any other. The rest of that unit's past stays with it, since a replay has taken a part of a past for a state. |
+
+The holder also frees nothing while its keeper says that another is silent, since the edit may be there.
+
 **Not chosen.** Depositing every save with one copy whole needs no rule on the other side, but sends a gigabyte for each small edit of such a file. Keeping the base until the member itself has heard would leave a full disk full while a laptop is in a drawer.
 
-**Cost.** With neither the depot nor that member in reach, deleting a large shared file frees no room until `history --purge`. An edit in conflict is deposited whole.
+**Cost.** With neither all the keepers nor that member in reach, deleting a large shared file frees no room until `history --purge`. An edit in conflict is deposited whole.
 
-**Left.** A purge with the depot out of reach frees the base, as the user asks. A difference that is sealed before its depositor has collected the deletion, and reaches the depot after the holder has left, counts until the holder's next note. A unit's version is kept only once a label names it.
+**Left.** A purge with the depot out of reach frees the base, as the user asks. By reading, the two may use different keepers, which have yet to pass on either parcel and do not yet call each other silent. The edit then counts until the deletion reaches its keeper, and goes whole from then. To close that, both devices would have to poll the keepers, at each such edit and deletion.
 
-**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`, `TestABaseThatLeftByTheDepotOutlastsARestart`.
+**Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`, `TestABaseThatLeftByTheDepotOutlastsARestart`, `TestAnEditThatIsSealedBeforeItsBaseIsFreedGoesAgainWhole`, `TestAnEditGoesWholeBesideADeletionThatWaits`, `TestTheBaseOfADepositedEditInAUnitOutlastsItsHistory`. No test has a silent keeper.

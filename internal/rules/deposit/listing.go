@@ -103,8 +103,9 @@ type Listing struct {
 	self  circle.DeviceID
 	log   *circle.Log
 	items []*Item // the oldest first
-	parts []*Item // likewise, with some that have gone
 	byID  map[parcel.ID]*Item
+	// parts and differences are in the same order, and have some that have gone.
+	parts, differences []*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
 	// restored is set once the stored labels have been found, and forgotten has those that are to be deleted.
@@ -196,6 +197,7 @@ func (l *Listing) put(e parcel.Entry) *Item {
 		delete(l.sent, e.ID)
 		l.byID[e.ID], l.items = it, append(l.items, it)
 		l.notePart(it)
+		l.noteDifference(it)
 	}
 	was := *it
 	it.Entry, it.unconfirmed, it.unlisted = e, false, false
@@ -223,6 +225,7 @@ func (l *Listing) Read(it *Item, label *Label) {
 		it.guest = l.self
 	}
 	l.notePart(it)
+	l.noteDifference(it)
 	l.judge(it)
 	l.count(it)
 }

@@ -69,10 +69,16 @@ func (l *Listing) notePart(it *Item) {
 
 // Parts returns the parts that are listed, the oldest first.
 func (l *Listing) Parts() []*Item {
-	if gone := func(it *Item) bool { return it.Gone || it.Garbage }; slices.ContainsFunc(l.parts, gone) {
-		l.parts = slices.DeleteFunc(slices.Clone(l.parts), gone)
-	}
+	l.parts = withoutGone(l.parts)
 	return l.parts
+}
+
+// withoutGone leaves the list that it is given as it is.
+func withoutGone(items []*Item) []*Item {
+	if gone := func(it *Item) bool { return it.Gone || it.Garbage }; slices.ContainsFunc(items, gone) {
+		return slices.DeleteFunc(slices.Clone(items), gone)
+	}
+	return items
 }
 
 // Brings reports whether a member has yet to take a part, and can.
