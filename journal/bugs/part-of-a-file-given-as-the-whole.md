@@ -8,4 +8,6 @@
 
 **Fix.** [Parts are marked](../parts.md). An update that has no room says so. An evicted author's later state counts until every member has denied it.
 
+A deletion at first took only the part, though the later state was what was listed, so the file came back with the rest. It now takes that state too, which goes into history. A state that comes after the deletion is an edit made apart, and stays.
+
 **Tests.** `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`, `TestAFileThatIsLargerThanTheDiskIsReadWhole`, and those in `replica/later_test.go` and `replica/later_removed_test.go`.
