@@ -66,7 +66,10 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 	defer s.store.release(r)
 	if s.unlisted() != nil || !r.placement().keeps(nil) {
 		return errNotKeeper
-	} else if refusal := s.hearRecords(ctx, share.HomeOf(r.id, member), m.Records); refusal != nil {
+	} else if len(m.Records) == 0 { // Hearing them would do this.
+		s.peers.consult(ctx, r)
+	}
+	if refusal := s.hearRecords(ctx, share.HomeOf(r.id, member), m.Records); refusal != nil {
 		return refusal
 	} else if log := r.dossier().Log; !log.Live(member) {
 		return errNotMember

@@ -210,3 +210,16 @@ func TestAnAdminOfVersion4IsShownAStandbyAsAMemberWithNoShare(t *testing.T) {
 		}
 	})
 }
+
+func TestACircleWhoseLogOutgrowsAHelloCanMakeAStandby(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		l := lose(t, o)
+		for l.laptop.Log().Size() < wire.MaxHello {
+			o.Check(l.laptop.Evict(must.Get(l.laptop.Admit("guest"))))
+		}
+		o.Check(l.laptop.Evict(&hubtest.Device{ID: l.standby.Home.Device}))
+		o.Start(l.laptop)
+		l.standby = must.Get(l.laptop.MakeStandby(t.Context(), o.Host("laptop")))
+		l.expectRescue()
+	})
+}

@@ -23,10 +23,20 @@ func (h Hubs) ReserveStandby(ctx context.Context, member ed25519.PrivateKey, log
 	list := h.List()
 	kept := keepers.Of(list, h.Home.Circle)
 	failed, err := h.tell(ctx, member, kept, func(hub org.Hub) wire.Message {
-		return &wire.Lodge{Hubs: list.Marshal(), Records: log.Since(nil), Notice: policy.Marshal(), Ticket: ticket, Piece: new(s.Piece(list, hub.Key))}
+		return withLog(wire.Lodge{Hubs: list.Marshal(), Notice: policy.Marshal(), Ticket: ticket, Piece: new(s.Piece(list, hub.Key))}, log)
 	})
 	if len(kept)-len(failed) >= share.Needed(list) && !errors.Is(err, wire.ErrNoRescue) {
 		return nil
 	}
 	return err
+}
+
+// withLog adds a log to a hello, if it fits. One that is too long is no new circle's, and the hubs have it from its members' sessions.
+func withLog(bare wire.Lodge, log *circle.Log) *wire.Lodge {
+	full := bare
+	full.Records = log.Since(nil)
+	if len(wire.Encode(0, &full)) > wire.MaxHello {
+		return &bare
+	}
+	return &full
 }

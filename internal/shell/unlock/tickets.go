@@ -50,7 +50,7 @@ func (h Hubs) KeepTickets(ctx context.Context, home disk.FS, member ed25519.Priv
 			continue
 		}
 		lacking := slices.DeleteFunc(keepers.Of(list, log.ID()), func(hub org.Hub) bool { return !slices.Contains(held.Lacking, hub.Key) })
-		hello := &wire.Lodge{Hubs: wire.ListDigest(list), Records: log.Since(nil), Ticket: ticket}
+		hello := withLog(wire.Lodge{Hubs: wire.ListDigest(list), Ticket: ticket}, log)
 		if _, err := h.tell(ctx, member, lacking, func(org.Hub) wire.Message { return hello }); err != nil {
 			return err
 		}
