@@ -102,7 +102,8 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 		}
 		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), keysOf(keepers.Of(r.placement().list, r.id))
 		e.Keep(share.Deposit{Ticket: m.Ticket, Piece: *m.Piece})
-		e.Reserved, e.Standby = now(), cmp.Or(e.Standby, &vault.Standby{Lodged: now()})
+		e.Reserved, e.Standby = now(), cmp.Or(e.Standby, &vault.Standby{})
+		e.Standby.Lodged = cmp.Or(e.Standby.Lodged, now())
 		return true
 	})
 	if err != nil {

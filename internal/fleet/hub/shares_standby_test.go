@@ -223,3 +223,19 @@ func TestACircleWhoseLogOutgrowsAHelloCanMakeAStandby(t *testing.T) {
 		l.expectRescue()
 	})
 }
+
+// A rescue tells a thief's standby by that date.
+func TestAShareIsDatedThoughItsTicketCameFirst(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		l := lose(t, o)
+		hubs, s := l.laptop.Unlocking(o.Host("laptop")), l.standby
+		empty(o, o.Hubs...)
+		lost := &wire.Standbys{Held: []wire.Standby{{Home: s.Home, Ticket: s.Ticket, Lacking: []org.Key{listed(o, o.Hubs[0]).Key}}}}
+		o.Check(hubs.KeepTickets(t.Context(), disk.Dir(t.TempDir()), l.laptop.Key, l.laptop.Log(), lost))
+		l.expectHeld(0, 1)
+		o.Check(hubs.ReserveStandby(t.Context(), l.laptop.Key, l.laptop.Log(), o.Admin.Operator.KnownRescuing(), s.Share, s.Ticket))
+		if e := l.entries()[0]; e.Piece == nil || e.Standby.Lodged == 0 {
+			t.Fatalf("%+v", e.Standby)
+		}
+	})
+}
