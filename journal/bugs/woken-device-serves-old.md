@@ -17,4 +17,8 @@
 
 **Fix, for links.** Their names are no longer cached, so each use of a link takes one request, which waits. `TestAWakingFollowsNoOldSymbolicLink`.
 
-**Open, for directories.** Not caching them would cost a request for each part of every path. `ESTALE` from an open that has waited would make the kernel walk again. That was not built: it misses a name whose lookup did the waiting, and a device that is far behind confirms the old file without waiting. The script is `waking-opens-a-path-through-a-moved-directory.py`.
+**Fix, for directories.** Not caching them would cost a request for each part of every path. So a lookup or an open that waits for a waking also waits for its directory's whole path, which a device that is far behind would otherwise never ask about.
+If that path led to the directory before the wait and does not after it, the answer is `ESTALE`, and the kernel walks again. A program whose working directory has moved gets the same directory at the second try.
+The kernel swallows `ESTALE` from a lookup that only checks a cached name, and asks once more in the same directory, so that request is refused too. `TestAWakingGoesThroughNoMovedDirectory`.
+
+A `stat` that the kernel answers from its cache reaches no device, and can be up to a minute old until the device has caught up.

@@ -120,11 +120,11 @@ func (t *table) awaitReadyToList(interrupted <-chan struct{}, id uint64) error {
 	})
 }
 
-// awaitReadyFor is awaitReadyToList for a request about one name in a directory's node, or
+// readyFor returns what to await before a request about one name in a directory's node, or
 // with no name, about the node's own. toRead says that its bytes are needed.
-func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name string, toRead bool) error {
+func (t *table) readyFor(id uint64, name string, toRead bool) func(context.Context) error {
 	r := t.folder.Replica()
-	return t.await(interrupted, func(ctx context.Context) error {
+	return func(ctx context.Context) error {
 		var at spot
 		t.mu.Lock()
 		if n := t.nodes[id]; n != nil && name == "" && !n.unlinked {
@@ -142,7 +142,7 @@ func (t *table) awaitReadyFor(interrupted <-chan struct{}, id uint64, name strin
 			return err
 		}
 		return t.folder.In(dir).CompareRules(ctx, name) // The kernel looks up each name before it makes it.
-	})
+	}
 }
 
 func (env *env) await(interrupted <-chan struct{}, ready func(context.Context) error) error {

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -25,11 +26,15 @@ type listing struct {
 }
 
 func (b *browser) OpenDir(in Call, out *Opened) error {
+	if err := b.awaitToOpen(in, func(context.Context) error { return nil }); err != nil {
+		return err
+	}
 	n, err := b.enter(in.Node)
 	if err != nil {
 		return err
 	}
 	defer b.mu.Unlock()
+	b.retries.end(in.Pid)
 	if !n.permits(in, mayRead) {
 		return syscall.EACCES
 	}

@@ -16,7 +16,7 @@ import (
 
 // FolderName returns the name in a directory that a local one leads to, or that a new entry is to have.
 func (b *browser) FolderName(in Call, local string) (name string, err error) {
-	if err := b.awaitReadyFor(in.Interrupted, in.Node, local, false); err != nil {
+	if err := b.await(in.Interrupted, b.readyFor(in.Node, local, false)); err != nil {
 		return "", err
 	}
 	err = b.withLocalNames(in, func(dir *node, names *localname.Dir) {

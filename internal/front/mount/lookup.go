@@ -14,10 +14,12 @@ type browser struct {
 	*table
 	seen     *seen
 	listings map[uint64]*listing
+	misled   map[uint32]spot // see isMisled
 }
 
 func (b *browser) Lookup(in Call, name string, out *Entry) error {
-	if err := b.awaitReadyFor(in.Interrupted, in.Node, name, false); err != nil {
+	moved, err := b.awaitByWay(in, b.readyFor(in.Node, name, false))
+	if err != nil {
 		return err
 	}
 	parent, err := b.enter(in.Node)
@@ -25,7 +27,9 @@ func (b *browser) Lookup(in Call, name string, out *Entry) error {
 		return err
 	}
 	defer b.mu.Unlock()
-	if !parent.permits(in, mayRun) {
+	if b.isMisled(in.Pid, spot{parent, name}, moved) {
+		return syscall.ESTALE
+	} else if !parent.permits(in, mayRun) {
 		return syscall.EACCES
 	}
 	if r, ok := b.retries[in.Pid]; ok && (r.missed == spot{} || r.missed == spot{parent, name} && time.Since(r.since) < time.Second) {

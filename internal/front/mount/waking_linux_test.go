@@ -1,33 +1,46 @@
 package mount_test
 
 import (
-	"os"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func TestAWakingFollowsNoOldSymbolicLink(t *testing.T) {
+	wakeAfter(t, `ln -s 1 current`, `ln -sfn 2 current`, "cat current/d/f")
+}
+
+func TestAWakingGoesThroughNoMovedDirectory(t *testing.T) {
+	wakeAfter(t, `mv 1 current`, `mv current last; mv 2 current`,
+		"cat current/d/f", "cat current/d/unused", "cat current/d/link", "ls current/d/names")
+}
+
+// wakeAfter has a device sleep through a change of what "current" is. Each script must then print "new".
+func wakeAfter(t *testing.T, before, change string, scripts ...string) {
 	a, b := pair(t)
-	a.sh(`mkdir 1 2; echo old > 1/f; echo new > 2/f; ln -s 1 current`)
+	a.sh(`fill() { mkdir -p $1/d/names; echo $2 | tee $1/d/f $1/d/unused $1/d/names/$2; ln -s unused $1/d/link; }; fill 1 old; fill 2 new; ` + before)
 	sync(a, b)
 	a.Stop()
-	b.expect("current/f", "old\n")
+	b.sh(`grep old current/d/f; test -L current/d/link; test -d current/d/names`)
 	b.Pause()
 	a.up()
-	a.sh(`ln -sfn 2 current`)
+	a.sh(change)
 	a.Stop()
 	b.Resume()
 
 	woke := time.Now()
 	must(t, b.API.Wake(t.Context()))
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		// A device that reaches nobody for ten seconds gives what it has.
-		if got, err := os.ReadFile(b.path("current/f")); string(got) != "new\n" && time.Since(woke) < 10*time.Second {
-			t.Errorf("it reads %q, %v", got, err)
-		}
-	}()
+	var readers errgroup.Group
+	for _, script := range scripts {
+		readers.Go(func() error {
+			// A device that reaches nobody for ten seconds gives what it has.
+			if got, err := b.shell(script).CombinedOutput(); string(got) != "new\n" && time.Since(woke) < 10*time.Second {
+				t.Errorf("%s gives %q, %v", script, got, err)
+			}
+			return nil
+		})
+	}
 	a.up()
-	<-done
+	must(t, readers.Wait())
 }
