@@ -91,6 +91,10 @@ func (b *Book) charges(e *entry) bool {
 
 func isCharged(s standing) bool { return s.charged && !s.loose }
 
+func (b *Book) inventoryRoom(quota int64) *parcel.Inventories {
+	return &parcel.Inventories{Quota: quota, Room: max(0, quota-b.inventories.sum(isCharged))}
+}
+
 // inventoryLimit gives more to what another keeper has already taken.
 func (b *Book) inventoryLimit(deposited bool) int64 {
 	if deposited {
@@ -140,7 +144,7 @@ func (b *Book) roomForInventory(e *entry, a *arrival) parcel.Code {
 	switch {
 	case names > mostNames, weight > mostWeight, len(a.Bases) == 0 && len(own) >= parcel.MaxSeries && !a.deposited:
 		return parcel.Full
-	case more > 0 && b.inventories.sum(isCharged)+more > limit:
+	case !b.inventoryRoom(limit).Takes(more):
 		return parcel.Full
 	}
 	return 0
@@ -185,12 +189,10 @@ func (b *Book) isRescued(id circle.DeviceID) bool {
 // ownInventories returns what a member is told, which is nothing in a circle with no use for any.
 func (b *Book) ownInventories(device circle.DeviceID) *parcel.Inventories {
 	serving := b.log.Serving()
-	if len(serving) == 0 {
+	if len(serving) == 0 || b.Inventories == 0 && len(b.series) == 0 {
 		return nil
 	}
-	in := &parcel.Inventories{Quota: b.inventoryQuota()}
-	in.Room = max(0, in.Quota-b.inventories.sum(isCharged))
-	own := b.seriesBy(device)
+	in, own := b.inventoryRoom(b.inventoryQuota()), b.seriesBy(device)
 	for _, s := range own[max(0, len(own)-parcel.MaxIDs):] {
 		shut := slices.ContainsFunc(serving, func(d circle.Device) bool { return s.last.slipOf(d.ID) == nil })
 		in.Series = append(in.Series, parcel.Series{First: s.first.id, Last: s.last.id, Parcels: uint64(len(s.parcels)), Usable: !shut && !s.last.damaged})

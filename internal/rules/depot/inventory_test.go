@@ -24,6 +24,7 @@ func newStockroom(t *testing.T) *stockroom {
 	w, m := newWorld(t)
 	s := &stockroom{world: w, m: m, standby: w.AddStandby()}
 	m.SetLog(w.Log)
+	m.SetInventories(DefaultInventories)
 	return s
 }
 
@@ -176,9 +177,16 @@ func TestOffboardingDropsTheInventories(t *testing.T) {
 func TestOnlyMembersInventoriesTakeTheQuota(t *testing.T) {
 	w := newStockroom(t)
 	w.m.SetInventories(100_000)
-	flood, note := parceltest.Chunks(2, 50_000), parceltest.Chunks(1, 1000)
-	w.complete(w.a, flood...)
+	flood, note := parceltest.Chunks(2, 43_000), parceltest.Chunks(1, 1000)
+	thiefs := w.complete(w.a, flood...)
 	own := w.complete(w.b, flood[0]) // A chunk counts once.
+	if _, code := w.try(w.b, own, parcel.Marks{}, parceltest.Chunks(1, 2000)...); code != parcel.Full {
+		t.Fatalf("a large file in the reserve is answered with %v", code)
+	}
+	w.now = w.now.Add(time.Minute)
+	for range 14 {
+		thiefs = w.add(w.a, thiefs, parcel.Marks{}, parceltest.Chunks(1, 1000)...)
+	}
 	if _, code := w.try(w.b, own, parcel.Marks{}, note...); code == 0 {
 		t.Fatal("a full room has taken more")
 	}

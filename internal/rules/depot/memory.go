@@ -31,7 +31,7 @@ type Memory struct {
 
 // NewMemory returns an empty depot with the default quota. See NewBook for the run.
 func NewMemory(run uint64, log *circle.Log, clock func() time.Time) *Memory {
-	return &Memory{clock: clock, log: log, quota: DefaultQuota, inventories: DefaultInventories, book: NewBook(run), blobs: map[Place][]byte{}}
+	return &Memory{clock: clock, log: log, quota: DefaultQuota, book: NewBook(run), blobs: map[Place][]byte{}}
 }
 
 // Copy returns the depot that would start, in a new run, from a copy of this one's disk.
@@ -80,7 +80,7 @@ func (m *Memory) SetLog(log *circle.Log) {
 // SetQuota sets the bytes that the circle may hold. Zero turns deposits off.
 func (m *Memory) SetQuota(quota int64) { m.change(func() { m.quota = quota }) }
 
-// SetInventories sets the quota for their content.
+// SetInventories sets the quota for their content, which at first is none.
 func (m *Memory) SetInventories(quota int64) { m.change(func() { m.inventories = quota }) }
 
 // Tend lets go of what has had its time.

@@ -21,6 +21,17 @@ type Inventories struct {
 	Series      []Series // the oldest first
 }
 
+// SmallKept returns how many new bytes a parcel may bring into the last eighth of a quota, which is for small files.
+func SmallKept(quota int64) int64 { return min(quota/64, 1<<20) }
+
+// Takes reports whether there is room for a parcel that brings so many new bytes.
+func (in *Inventories) Takes(bytes int64) bool {
+	if bytes > SmallKept(in.Quota) {
+		bytes += in.Quota / 8
+	}
+	return bytes <= in.Room
+}
+
 // A Series is one inventory.
 type Series struct {
 	First, Last ID
