@@ -14,6 +14,7 @@ recommends:
   - fuse3
 scripts:
   postinstall: ../../after-install
+  preremove: ../../before-remove
 contents:
   - {src: lockbox, dst: /usr/bin/lockbox}
   - {src: ../../lockbox.desktop, dst: /usr/share/applications/lockbox.desktop}
@@ -25,6 +26,8 @@ contents:
   - {src: completions/_lockbox, dst: /usr/share/zsh/site-functions/_lockbox, packager: rpm}
   - {src: systemd/, dst: /usr/lib/systemd/system/}
   - {src: ../../tmpfiles.conf, dst: /usr/lib/tmpfiles.d/lockbox.conf}
+  - {src: NetworkManager/50-lockbox, dst: /usr/lib/NetworkManager/dispatcher.d/pre-down.d/50-lockbox, file_info: {mode: 0755}}
+  - {dst: /etc/lockbox, type: dir, file_info: {mode: 0755}}
   - {src: docs, dst: /usr/share/doc/lockbox/docs, type: tree}
   - {src: README.md, dst: /usr/share/doc/lockbox/README.md}
   - {src: CHANGELOG.md, dst: /usr/share/doc/lockbox/CHANGELOG.md}

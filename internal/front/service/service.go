@@ -119,6 +119,9 @@ func (all commands) run() error {
 	return nil
 }
 
+// packaged is where the .deb and the .rpm put the program.
+const packaged = "/usr/bin/lockbox"
+
 func systemdUnit(spec Spec) string {
 	// systemd takes Go's quoting, and expands % everywhere and $ in commands.
 	quote := func(words []string) string {
@@ -128,12 +131,16 @@ func systemdUnit(spec Spec) string {
 		}
 		return strings.Join(quoted, " ")
 	}
+	var condition string
+	if spec.Command[0] == packaged { // The package's removal cannot disable the service of a user who is logged out.
+		condition = "ConditionFileIsExecutable=" + packaged + "\n"
+	}
 	return fmt.Sprintf(`[Unit]
 Description=Lockbox
 Documentation=man:lockbox(1)
 # The keyring may start later than this does, so keep trying.
 StartLimitIntervalSec=0
-
+%s
 [Service]
 ExecStart=%s
 Environment=%s
@@ -143,7 +150,7 @@ MemorySwapMax=0
 
 [Install]
 WantedBy=default.target
-`, strings.ReplaceAll(quote(spec.Command), "$", "$$"), quote(spec.Env))
+`, condition, strings.ReplaceAll(quote(spec.Command), "$", "$$"), quote(spec.Env))
 }
 
 func systemdCommand(unit string) (command []string) {

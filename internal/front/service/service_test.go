@@ -27,6 +27,13 @@ func TestSystemdUnitKeepsArgumentsLiteral(t *testing.T) {
 	}
 }
 
+func TestThePackagesServiceDoesNotStartOnceItIsRemoved(t *testing.T) {
+	unit, _, _ := strings.Cut(systemdUnit(Spec{Command: []string{packaged, "up"}}), "[Service]")
+	if !strings.Contains(unit, "\nConditionFileIsExecutable=/usr/bin/lockbox\n") {
+		t.Errorf("the unit begins %q", unit)
+	}
+}
+
 func TestLaunchdAgentKeepsArgumentsLiteral(t *testing.T) {
 	var plist struct {
 		Command []string `xml:"dict>array>string"`
