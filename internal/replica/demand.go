@@ -107,10 +107,12 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 		return false, err
 	}
 	r.mu.Lock()
-	d, flows := l.demand(id, lane.Urgent), r.wants.flows
+	d, flows, ended := l.demand(id, lane.Urgent), r.wants.flows, r.wants.patience.ended()
 	r.mu.Unlock()
 	select {
 	case <-d.Done:
+	case <-ended:
+		return false, ErrNotHere
 	case <-l.ctx.Done():
 		return false, context.Cause(l.ctx)
 	}
@@ -118,10 +120,48 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 		return true, nil
 	}
 	err = r.clock.Await(l.ctx, func() (bool, error) {
+		if r.wants.patience.enders > 0 {
+			return true, ErrNotHere
+		}
 		again = r.wants.flows > flows
 		return again || !r.wants.reconnecting() && (r.depot.open() != nil || !r.awaitsDepot(0)), nil
 	})
 	return again, err
+}
+
+// patience lets readers wait for content, while nobody has called EndWaits.
+type patience struct {
+	enders int
+	end    chan struct{}
+}
+
+// ended returns a channel that is closed by the next EndWaits, or has been by one that is in force.
+func (p *patience) ended() chan struct{} {
+	if p.end == nil {
+		p.end = make(chan struct{})
+	}
+	return p.end
+}
+
+// EndWaits is for a device that is about to lock. Until resume is called, whoever waits for content
+// that is not here fails with ErrNotHere, and so lets go of what it holds.
+func (r *Replica) EndWaits() (resume func()) {
+	p := &r.wants.patience
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	p.enders++
+	if p.enders == 1 {
+		close(p.ended())
+	}
+	r.clock.Signal(Progress)
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		p.enders--
+		if p.enders == 0 {
+			p.end = nil
+		}
+	}
 }
 
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.

@@ -37,7 +37,8 @@ type wants struct {
 	strandedAt time.Time
 	unoffered  causal.Set
 	// flows counts those that have started.
-	flows int
+	flows    int
+	patience patience
 	// demanded has the versions that readers have waited for, until they are here.
 	demanded causal.Set
 	// endedAt says when each member's last flow ended.

@@ -150,3 +150,25 @@ func TestPausedProgramsGoOnIfTheDeviceDies(t *testing.T) {
 	a.kill()
 	job.await("ended")
 }
+
+// Nothing that waits for the network may hold up a lock.
+func TestALockDoesNotWaitForAFileThatIsNotHere(t *testing.T) {
+	for name, script := range map[string]string{"read": `exec cat <&3`, "write": `exec dd if=/dev/zero bs=1 count=1 >&3`} {
+		t.Run(name, func(t *testing.T) {
+			a, b, c, _ := withoutContent(t, "film")
+			waiter := c.start(`exec 3<> film; echo open; read -r go; ` + script)
+			waiter.await("open")
+			a.Pause()
+			b.Pause()
+			fmt.Fprintln(waiter.in)
+			a.world.Eventually("the program waits", func() error {
+				stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", waiter.Process.Pid))
+				return errors.Join(err, errIf(strings.Contains(string(stat), "sh) ") || strings.Contains(string(stat), ") R"), "it does not"))
+			})
+			c.Run("lock")
+			if strings.Contains(c.Log(), "msg=disconnected") {
+				t.Error("it locked only once it had given up on the file's holders")
+			}
+		})
+	}
+}
