@@ -171,6 +171,21 @@ func (d *desktop) upUnattended(t *testing.T, n *proctest.Node) (*exec.Cmd, *bufi
 	return up, bufio.NewReader(log)
 }
 
+func TestServiceInstallWithNoKeyringAsksForThePassphraseInAFile(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	session, n := newDesktop(t, w), w.Node("laptop")
+	n.Init()
+	install := session.command("script", "--return", "--command", w.Binary+" service install --no-lan --home "+n.Home, os.DevNull)
+	typed, err := install.StdinPipe()
+	must(t, err)
+	_, err = fmt.Fprintf(typed, "%s\n", w.ReadFile("unlock"))
+	must(t, err)
+	if out, err := install.CombinedOutput(); err == nil || !strings.Contains(string(out), "put the home's passphrase in a file") {
+		t.Errorf("it gave %v: %s", err, out)
+	}
+}
+
 func TestServiceWaitsAfterADismissedPrompt(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)

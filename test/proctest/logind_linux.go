@@ -7,10 +7,13 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/godbus/dbus/v5"
+	"github.com/godbus/dbus/v5/prop"
 )
 
 const (
@@ -27,6 +30,20 @@ type Logind struct {
 	bus        *dbus.Conn
 	daemon     *exec.Cmd
 	inhibitors chan inhibitor
+	properties *prop.Properties
+	others     *others
+}
+
+// A listed is an entry of ListInhibitors.
+type listed struct {
+	What, Who, Why, Mode string
+	User, Process        uint32
+}
+
+// others has the inhibitors that a test has made up. NetworkManager's, which outlasts a device's, is always there.
+type others struct {
+	held  sync.Map
+	asked atomic.Int64
 }
 
 // An inhibitor is both ends of a pipe, whose far end has been handed out.
@@ -35,7 +52,21 @@ type inhibitor struct {
 	near, far *os.File
 }
 
-type manager struct{ inhibitors chan<- inhibitor }
+type manager struct {
+	inhibitors chan<- inhibitor
+	others     *others
+}
+
+// ListInhibitors is called over the bus.
+func (m manager) ListInhibitors() ([]listed, *dbus.Error) {
+	me := uint32(os.Getuid())
+	all := []listed{{"sleep", "NetworkManager", "", "delay", me + 1, 1}, {"sleep", "Lockbox", "", "delay", me, 1}}
+	for who := range m.others.held.Range {
+		all = append(all, listed{"shutdown:sleep", who.(string), "", "delay", me, 1})
+	}
+	m.others.asked.Add(1)
+	return all, nil
+}
 
 // Inhibit is called over the bus.
 func (m manager) Inhibit(what, _, why, mode string) (dbus.UnixFD, *dbus.Error) {
@@ -53,11 +84,15 @@ func (w *World) Logind() *Logind {
 	w.t.Helper()
 	address, daemon := w.bus("bus")
 	var err error
-	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, daemon: daemon, inhibitors: make(chan inhibitor, 64)}
+	l := &Logind{Env: "DBUS_SYSTEM_BUS_ADDRESS=" + address, world: w, daemon: daemon, inhibitors: make(chan inhibitor, 64), others: &others{}}
 	l.bus, err = dbus.Connect(address)
 	w.check(err)
 	w.t.Cleanup(func() { _ = l.bus.Close() })
-	w.check(l.bus.Export(manager{l.inhibitors}, logindPath, logindManager))
+	w.check(l.bus.Export(manager{l.inhibitors, l.others}, logindPath, logindManager))
+	l.properties, err = prop.Export(l.bus, logindPath, prop.Map{logindManager: {
+		"InhibitDelayMaxUSec": {Value: uint64(5e6)}, "PreparingForSleep": {Value: false},
+	}})
+	w.check(err)
 	_, err = l.bus.RequestName("org.freedesktop.login1", 0)
 	w.check(err)
 	return l
@@ -73,7 +108,31 @@ func (l *Logind) Stop() {
 // Announce says that the machine is about to sleep, or has woken.
 func (l *Logind) Announce(sleeps bool) {
 	l.world.t.Helper()
+	l.properties.SetMust(logindManager, "PreparingForSleep", sleeps)
 	l.world.check(l.bus.Emit(logindPath, logindManager+".PrepareForSleep", sleeps))
+}
+
+// Allow sets the longest that a sleep can be delayed. It is only said, and not enforced.
+func (l *Logind) Allow(limit time.Duration) {
+	l.properties.SetMust(logindManager, "InhibitDelayMaxUSec", uint64(limit.Microseconds()))
+}
+
+// Hold lists another program of this user's as delaying sleep, until release is called.
+func (l *Logind) Hold(who string) (release func()) {
+	l.others.held.Store(who, nil)
+	return func() { l.others.held.Delete(who) }
+}
+
+// AwaitPolling returns once a device keeps asking who delays the sleep, as it does while it waits for them.
+func (l *Logind) AwaitPolling() {
+	l.world.t.Helper()
+	enough := l.others.asked.Load() + 10
+	l.world.Eventually("the device waits for the other programs", func() error {
+		if l.others.asked.Load() < enough {
+			return errors.New("it does not ask about them")
+		}
+		return nil
+	})
 }
 
 // Inhibited waits until sleep is delayed for a reason. It returns a function that

@@ -17,6 +17,7 @@ type Status struct {
 	PeersOnline     int       `json:"peers_online"`
 	HubConnected    bool      `json:"hub_connected"`
 	HubError        string    `json:"hub_error,omitempty"`    // why none of its hubs is connected
+	Credential      string    `json:"credential,omitempty"`   // while locked, the file in which systemd gave the device its secret
 	PersonalHub     string    `json:"personal_hub,omitempty"` // the address of the hub that the circle has adopted
 	Files           int       `json:"files"`
 	Ignored         int       `json:"ignored"` // not among Files

@@ -18,7 +18,7 @@ import (
 type Event struct {
 	ID   uint64    `json:"id"`
 	Time time.Time `json:"time"`
-	// Kind is "conflict", "eviction", "at-risk", "one-copy" or "mass-change".
+	// Kind is "conflict", "eviction", "at-risk", "unsent", "one-copy" or "mass-change".
 	Kind   string `json:"kind"`
 	Title  string `json:"title"`
 	Advice string `json:"advice"`

@@ -26,6 +26,9 @@ func EventOf(d *device.Device, e news.Event) Event {
 	case news.AtRisk:
 		out.Title, out.Command = "Some work is still only on this device", "lockbox status"
 		out.Advice = "For ten minutes, no other device or depot has taken " + text.Count(e.Count, "change") + ". Open Lockbox to see why, and how far it has come."
+	case news.Unsent:
+		out.Title, out.Command = "The machine slept before all work was sent", "lockbox status"
+		out.Advice = "No other device or depot had taken " + text.Count(e.Count, "change") + ". Open Lockbox to see what is still only here."
 	case news.Eviction:
 		out.Title, out.Command = who+" was removed from your circle", "lockbox log"
 		out.Advice = "If you did not expect that, open Lockbox and see “Circle”."

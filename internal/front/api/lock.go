@@ -26,6 +26,7 @@ var errLocked = errors.New("this device is locked: run `lockbox unlock`")
 
 // lock answers before the device stops, and only if nothing would be lost.
 func (s *circleServer) lock(w http.ResponseWriter, r *http.Request) error {
+	defer s.device.Replica().EndWaits()()
 	if err := s.mount.FlushToStop(r.Context()); err != nil {
 		return fmt.Errorf("the device has not locked, because an open file cannot be saved: %w", err)
 	}

@@ -8,24 +8,19 @@ import (
 	"net/url"
 	"time"
 
-	"lockbox/internal/replica"
 	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/logind"
 )
 
 // SleepWarning is a little under the five seconds by which logind delays a sleep.
-const SleepWarning = 4500 * time.Millisecond
+const SleepWarning = logind.Longest
 
 // BeforeSleep saves what is open, and sends it to a member or the depot until ctx ends. The mount may be nil.
 func BeforeSleep(ctx context.Context, d *device.Device, mount Mount) (err error) {
 	if mount != nil {
 		err = mount.FlushToStop(ctx)
 	}
-	err = errors.Join(err, d.Flush(ctx))
-	level := replica.Saved // The depot may have answered before this disk has.
-	if s := d.Status(); s.PeersOnline > 0 && s.UnsyncedChanges > s.DepositedChanges {
-		level = replica.Deposited
-	}
-	return errors.Join(err, d.Files().Sync(ctx, level, 0))
+	return errors.Join(err, d.SendLast(ctx))
 }
 
 // Sleep warns the device that the machine sleeps within a time. It returns as soon as

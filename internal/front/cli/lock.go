@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/device"
+	"lockbox/internal/storage/identity"
 )
 
 type lockCmd struct{}
@@ -55,7 +56,7 @@ func (c *unlockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		s, err = client.Lock(ctx)
 	}
 	if err == nil && (s.State == api.StateLocked || c.OfflineFor != nil) {
-		if err = c.unlock(ctx, e, client); err == nil {
+		if err = c.unlock(ctx, e, client, s.Credential); err == nil {
 			s, err = client.Status(ctx)
 		}
 	}
@@ -74,11 +75,12 @@ func (c *unlockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	})
 }
 
-func (c *unlockCmd) unlock(ctx context.Context, e *env, client *api.Client) error {
+func (c *unlockCmd) unlock(ctx context.Context, e *env, client *api.Client, credential string) error {
 	cfg, err := e.deviceConfig()
 	if err != nil {
 		return err
 	}
+	cfg.Secret = identity.Unlock(identity.User{Ask: e.askHidden, Interrupted: e.interrupted, File: credential})
 	key, err := device.Unlock(ctx, cfg, (*time.Duration)(c.OfflineFor))
 	if err != nil {
 		return err

@@ -17,11 +17,13 @@ import (
 
 // restart replaces the process's memory with a fresh image of the same command.
 // Its id stays, so a shell or a service manager sees no change.
-func restart(note lockNote, socket, claim *os.File) (err error) {
+func restart(note lockNote, socket, claim, delay *os.File) (err error) {
 	defer socket.Close()
 	if note.Socket, err = passOn(socket); err != nil {
 		return err
 	} else if note.Claim, err = passOn(claim); err != nil {
+		return err
+	} else if note.Sleep.Delay, err = passOn(delay); err != nil {
 		return err
 	}
 	// An upgrade may have deleted the program and moved a link to it. Linux can still run what is running.
@@ -42,12 +44,20 @@ func passOn(f *os.File) (uintptr, error) {
 	return f.Fd(), err
 }
 
+// inherit returns what passOn has passed, and keeps it from this image's children.
+func inherit(descriptor uintptr, name string) *os.File {
+	if descriptor == 0 {
+		return nil
+	}
+	syscall.CloseOnExec(int(descriptor))
+	return os.NewFile(descriptor, name)
+}
+
 // claimHome keeps any other `up` out of a home until this process ends. The home's own lock
 // is free while a device locks or unlocks, and a service that was waiting would take it.
 func claimHome(home string, inherited uintptr) (*os.File, error) {
 	if inherited != 0 {
-		syscall.CloseOnExec(int(inherited))
-		return os.NewFile(inherited, home), nil
+		return inherit(inherited, home), nil
 	}
 	dir, err := os.Open(home)
 	if err != nil {

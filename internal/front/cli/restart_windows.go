@@ -84,7 +84,7 @@ func runImage(e *env, environ []string) (note *lockNote, _ error) {
 }
 
 // restart has the host zero and end this image, and start another. It returns only if it fails.
-func restart(note lockNote, _, _ *os.File) error {
+func restart(note lockNote, _, _, _ *os.File) error {
 	var handle uintptr
 	if _, err := fmt.Sscan(os.Getenv(imageVar), &handle); err != nil {
 		return err
@@ -103,6 +103,9 @@ func betweenImages(home string) bool {
 	free, err := host.TryLock()
 	return err == nil && !free
 }
+
+// inherit returns nil, since an image is passed no files.
+func inherit(uintptr, string) *os.File { return nil }
 
 // claimHome has nothing to do, since the host has hostFile.
 func claimHome(string, uintptr) (*os.File, error) { return nil, nil }

@@ -51,7 +51,11 @@ func (e *env) unlockUnattended(home string, typed identity.Secret) (identity.Sec
 	case !errors.Is(err, errNobody):
 		return nil, err
 	}
-	if err := holding(home, func() error { return identity.Lend(disk.Dir(home), typed, unattended) }); err != nil {
+	err = holding(home, func() error { return identity.Lend(disk.Dir(home), typed, unattended) })
+	if none, ok := errors.AsType[*identity.NoSecretError](err); ok {
+		return nil, fmt.Errorf("there is no system keyring, so put the home's passphrase in a file, and run this again with %s set to that (keyring: %w)",
+			identity.UnlockFileVar, none.Keyring)
+	} else if err != nil {
 		return nil, fmt.Errorf("it must move to the system keyring: %w", err)
 	}
 	return unattended, nil

@@ -25,6 +25,7 @@ import (
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/logind"
 	"lockbox/internal/shell/unlock"
+	"lockbox/internal/storage/identity"
 )
 
 const (
@@ -50,6 +51,7 @@ type lockNote struct {
 	Socket uintptr // the descriptor of the API's listener, or 0
 	Claim  uintptr // the descriptor that keeps any other `up` out of the home, or 0
 	Holder int     // the process that holds the old image's memory, or 0
+	Sleep  sleepNote
 }
 
 func (n lockNote) environ() []string {
@@ -79,7 +81,8 @@ type serveFunc func(ctx context.Context, cfg device.Config, ready func(*device.D
 // A lifetime is one image of `lockbox up`: perhaps locked at first, and then
 // unlocked at most once. To lock, it replaces itself with a fresh image.
 type lifetime struct {
-	cfg device.Config
+	cfg      device.Config
+	notifies bool
 	// running ends when the device is to stop.
 	running context.Context
 	stop    context.CancelFunc
@@ -93,7 +96,8 @@ type lifetime struct {
 	claim       *os.File   // see claimHome
 	recording   sync.Mutex // held to keep or forget the record of a lock
 	followSleep func()
-	checking    sync.Mutex // held by checkSleep
+	warning     atomic.Pointer[logind.Warning] // of the sleep that this image locks for
+	checking    sync.Mutex                     // held by checkSleep
 
 	// The watcher outlasts the device, to answer for it until the next image does.
 	watcher      sync.WaitGroup
@@ -102,10 +106,10 @@ type lifetime struct {
 }
 
 // serveLockable runs a device, and returns when it stops. Locking does not return.
-func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err error) {
+func serveLockable(ctx context.Context, cfg device.Config, notifies bool, serve serveFunc) (err error) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	l := &lifetime{cfg: cfg, running: ctx, stop: stop, signals: make(chan os.Signal, 1)}
+	l := &lifetime{cfg: cfg, notifies: notifies, running: ctx, stop: stop, signals: make(chan os.Signal, 1)}
 	signal.Notify(l.signals, os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, func() { signal.Stop(l.signals) })
 	l.open, l.lock = context.WithCancel(ctx)
@@ -115,7 +119,7 @@ func serveLockable(ctx context.Context, cfg device.Config, serve serveFunc) (err
 	defer l.stopWatching()
 	l.followSleep = sync.OnceFunc(func() {
 		go logind.Follow(ctx, "Locking the folder", logind.Hooks{
-			Sleep: func() { l.sleep(ctx) }, Wake: func() {}, Changed: func() { l.checkSleep(l.open) },
+			Sleep: func(w logind.Warning) { l.sleep(ctx, w) }, Wake: func() {}, Changed: func() { l.checkSleep(l.open) },
 		})
 	})
 	locked, err := l.begin()
@@ -178,7 +182,7 @@ func (l *lifetime) forgetLock() {
 	}
 }
 
-// eraseOldImage also lets the machine sleep, since the holder has the inhibitor open.
+// eraseOldImage also closes the holder's copy of the inhibitor.
 func (l *lifetime) eraseOldImage() {
 	if l.note.Holder == 0 {
 		return
@@ -222,23 +226,15 @@ func (l *lifetime) want(why device.Reason) {
 	l.lock()
 }
 
-// sleep holds the machine up until the image is replaced and zeroed, which closes the inhibitor.
-func (l *lifetime) sleep(ctx context.Context) {
-	if d := l.device.Load(); d == nil {
-		l.want(device.Sleep)
-	} else if d.Latch().NeedsHub() {
-		d.Latch().Want(device.Sleep)
-	} else {
-		return
-	}
-	<-ctx.Done()
-}
-
 func (l *lifetime) restart() error {
 	note := l.note
-	note.Why = *l.why.Load()
+	note.Why, note.Sleep = *l.why.Load(), sleepNote{}
+	var delay *os.File
 	if d := l.device.Load(); d != nil {
-		note.Unsent = d.Latch().Unsent()
+		note.Unsent, note.Sleep.Left = d.Latch().Unsent(), d.LeftAtSleep()
+		if w := l.warning.Load(); w != nil {
+			note.Sleep.Deadline, delay = w.Deadline(time.Now()), w.Delay
+		}
 	}
 	var socket *os.File
 	_ = device.WithReserve(l.cfg.Home, nil, func() (err error) { // Without it the device only seems to be down for a moment.
@@ -256,7 +252,7 @@ func (l *lifetime) restart() error {
 	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
 	}
-	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket, l.claim))
+	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket, l.claim, delay))
 }
 
 // serve runs the device, and ends it when its latch says so.
@@ -277,6 +273,7 @@ func (l *lifetime) watch(ctx context.Context, d *device.Device) {
 	}
 	select {
 	case why := <-d.Latch().Wanted():
+		d.Replica().EndWaits() // for good
 		listener, err := listen(l.cfg.Home, d)
 		if l.want(why); why == device.Evicted {
 			defer time.AfterFunc(evictedGrace, func() { _ = l.restart(); os.Exit(exitFailed) }).Stop()
@@ -340,19 +337,28 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 		l.followSleep() // This image has the local secret.
 		tasks.Go(func() { l.keepAsking(locked, &waiting, offer) })
 	}
+	var missed atomic.Value // what the sleep came too soon for
+	missed.Store("")
 	status := func() api.Status {
-		s := api.LockedStatus(home.Log(), note.Home.Device, api.StateLocked, note.verdict())
+		s := api.LockedStatus(home.Log(), note.Home.Device, api.StateLocked, strings.TrimSpace(note.verdict()+" "+missed.Load().(string)))
 		if l.why.Load() != nil {
 			s.State, s.Verdict = api.StateLocking, "Locking."
 		} else if refusal := waiting.Load(); refusal != nil {
 			s.Verdict, s.HubError = text.Safe("Locked, and still asking the hubs: "+refusal.Error()+"."), refusal.Error()
 		}
-		s.OfflineUntil = home.OfflineUntil()
+		s.OfflineUntil, s.Credential = home.OfflineUntil(), service.Credential(os.Getenv(identity.UnlockFileVar))
 		return s
 	}
 	l.cfg.Logger.Info("locked", "verdict", strings.TrimSuffix(status().Verdict, "."))
 	tasks.Go(func() { api.ServeLocked(locked, listener, l.cfg.Version, status, lock, l.stop, offer) })
-	tasks.Go(func() { tendLocked(locked, home, note.Unsent) })
+	tasks.Go(func() {
+		unsent := note.Sleep.finish(locked, home, note.Unsent)
+		if shortfall := note.Sleep.shortfall(unsent != nil); shortfall != "" {
+			missed.Store(shortfall)
+			tasks.Go(func() { l.tellOnWaking(locked, shortfall) })
+		}
+		tendLocked(locked, home, unsent)
+	})
 
 	select {
 	case a := <-attempts:

@@ -18,9 +18,7 @@ import (
 const (
 	// The machine may sleep once the mount has had no request for quietTime.
 	quietTime = 200 * time.Millisecond
-	// delayLimit is within the five seconds that logind allows.
-	delayLimit = 4 * time.Second
-	// A request that still waits for another device after waitLimit is interrupted. That may take
+	// A request that still waits for another device waitLimit after the warning is interrupted. That may take
 	// two rounds of interruptGrace, since the kernel asks again for what it failed to read ahead.
 	waitLimit = 1500 * time.Millisecond
 	// After a waking, the parents are looked at every abovePoll: for aboveLimit, and then while they are busy, up to busyLimit.
@@ -118,9 +116,8 @@ func (p *pauser) stop(who proc.Info) {
 	}
 }
 
-// pause returns once the mount is quiet, or after delayLimit.
-func (p *pauser) pause() {
-	start := time.Now()
+// pause returns once the mount is quiet, or at the deadline.
+func (p *pauser) pause(warned, deadline time.Time) {
 	p.mu.Lock()
 	p.on = true
 	for _, thread := range p.active {
@@ -129,14 +126,14 @@ func (p *pauser) pause() {
 		}
 	}
 	p.mu.Unlock()
-	for time.Since(start) < delayLimit {
+	for time.Until(deadline) > quietTime {
 		time.Sleep(quietTime)
 		p.mu.Lock()
 		waiting, idle := slices.Collect(maps.Keys(p.active)), time.Since(p.last)
 		p.mu.Unlock()
 		if len(waiting) == 0 && idle >= quietTime {
 			return
-		} else if time.Since(start) >= waitLimit {
+		} else if time.Since(warned) >= waitLimit {
 			for _, request := range waiting {
 				p.interrupt(request)
 			}
@@ -187,9 +184,13 @@ func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
 	}
 	defer wake()
 	logind.Follow(ctx, "Pausing the programs that use the folder", logind.Hooks{
-		Sleep: func() {
+		Sleep: func(w logind.Warning) {
+			finished := w.AwaitPrograms(ctx, logind.ProgramsShare)
+			if ctx.Err() != nil {
+				return
+			}
 			c.bell.sleep()
-			c.pauser.pause()
+			c.pauser.pause(w.At, w.Deadline(finished))
 			beforeSleep()
 		},
 		Wake: wake, Changed: func() {},

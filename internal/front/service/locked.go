@@ -59,3 +59,12 @@ func ForgetLock(home string) {
 		_ = disk.Discard(dir, name) // Or its service starts locked, and says so.
 	}
 }
+
+// Credential returns the path of a file if systemd has given it to this service, and otherwise "".
+// The service's user can read such a file for as long as the service runs.
+func Credential(path string) string {
+	if dir := os.Getenv("CREDENTIALS_DIRECTORY"); dir == "" || filepath.Dir(path) != filepath.Clean(dir) {
+		return ""
+	}
+	return path
+}

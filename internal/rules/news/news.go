@@ -21,6 +21,7 @@ const (
 	OneCopy    Kind = "one-copy"
 	AtRisk     Kind = "at-risk"
 	MassChange Kind = "mass-change"
+	Unsent     Kind = "unsent"
 )
 
 // Kept is how many events a Memory keeps.
@@ -44,6 +45,8 @@ type Look struct {
 	Evicted []circle.DeviceID
 	// Folder is nil while the device cannot say what is in it.
 	Folder *Folder
+	// Slept is what was left at the last sleep, in the first look after it.
+	Slept *Waiting
 }
 
 // Folder is the part of a Look that is about files.
@@ -70,6 +73,7 @@ type Memory struct {
 	Bursts    bursts
 	Lone      lone
 	AtRisk    atRisk
+	Unsent    unsent
 }
 
 // See takes a look, and returns the events that it has added.
@@ -82,6 +86,9 @@ func (m *Memory) See(l Look) (events []Event) {
 	m.Evicted = l.Evicted
 	if f := l.Folder; f != nil {
 		events = slices.Concat(events, m.Bursts.see(f, l.Now), m.Conflicts.see(f.Conflicts, l.Now), m.Lone.see(f, l.Now), m.AtRisk.see(f.Waiting, l.Now))
+	}
+	if l.Slept != nil {
+		events = append(events, m.Unsent.see(*l.Slept)...)
 	}
 	for i := range events {
 		events[i].ID, events[i].Time = 1, l.Now

@@ -42,3 +42,19 @@ func (a *atRisk) see(w Waiting, now time.Time) []Event {
 	a.Told = true
 	return []Event{{Kind: AtRisk, Count: w.Changes, Since: a.Since}}
 }
+
+// unsent is the work that was last told of as left behind by a sleep. The same work is not told of again.
+type unsent struct {
+	Changes int
+	Since   time.Time
+}
+
+func (u *unsent) see(w Waiting) []Event {
+	undated := w.Since.IsZero() // It is so in a circle with no depot, where work often has nowhere to go.
+	told := !undated && w.Changes == u.Changes && w.Since.Equal(u.Since)
+	*u = unsent{w.Changes, w.Since}
+	if w.Changes <= 0 || told || undated && w.CutOff {
+		return nil
+	}
+	return []Event{{Kind: Unsent, Count: w.Changes, Since: w.Since}}
+}

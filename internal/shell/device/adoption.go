@@ -104,7 +104,7 @@ func (a *adopter) follow(s replica.Status) error {
 	}
 	d.home.Logger.Info("the circle has changed its hub", "hub", current.Hub.Addr)
 	defer close(n.herald.succeeded)
-	return errors.Join(n.close(), d.reconnect())
+	return errors.Join(n.close(d.haste), d.reconnect())
 }
 
 // reconnect replaces a network that has been closed.

@@ -53,6 +53,7 @@ type Device struct {
 	watcher sync.WaitGroup
 	tick    chan struct{}
 	close   func() error
+	haste   *haste
 }
 
 // errClosed is the cause of an orderly stop.
@@ -89,7 +90,7 @@ func start(cfg Config, m mode) (*Device, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &Device{home: h, tick: make(chan struct{}, 1)}
+	d := &Device{home: h, tick: make(chan struct{}, 1), haste: newHaste()}
 	d.owner = Owner{d: d, keyDestroyed: make(chan struct{})}
 	d.ctx, d.stop = context.WithCancelCause(context.Background())
 	d.close = sync.OnceValue(d.shutDown)
@@ -193,7 +194,11 @@ func (d *Device) Close() error { return d.close() }
 
 func (d *Device) shutDown() (err error) {
 	defer d.home.unlock()
-	d.flushLast()
+	if d.haste.sleeps.Load() {
+		d.flushToSleep()
+	} else {
+		d.flushLast()
+	}
 	d.stop(errClosed)
 	d.watcher.Wait()
 	d.owner.signers.Close()

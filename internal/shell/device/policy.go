@@ -199,9 +199,9 @@ func (l *Latch) notice(log *circle.Log) {
 func (l *Latch) close() {
 	word := l.Unsent()
 	l.unsent.Store(&word)
-	ctx, cancel := context.WithTimeout(context.Background(), reportWait)
+	ctx, cancel := l.d.haste.limit(context.Background(), reportWait)
 	defer cancel()
-	if word != nil && l.d.home.report(ctx, l.Home(), word) == nil {
+	if word != nil && !l.d.haste.leavesWord.Load() && l.d.home.report(ctx, l.Home(), word) == nil {
 		l.unsent.Store(new(share.Signed[share.Locked]))
 	}
 	if keys := l.d.keys.Load(); l.copied && !l.d.home.exporting && keys.Ticket != nil && keys.Sign != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -52,11 +53,7 @@ func (s *surveyor) folder(last *view) *news.Folder {
 	if status.State != circle.Member.String() {
 		return nil
 	}
-	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0}
-	if len(d.Log().Members()) > 1 {
-		changes := status.UnsyncedChanges - status.DepositedChanges - status.ArrivingChanges
-		f.Waiting = news.Waiting{Changes: changes, Since: status.Depot.Waiting.Since, CutOff: !f.InTouch && status.Depot.Open == 0}
-	}
+	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0, Waiting: d.waiting(status)}
 	var files causal.Set
 	var copies int
 	if d.replica.ViewFor(lane.Bulk, func(t *folder.Tree) {
@@ -79,6 +76,17 @@ func (s *surveyor) folder(last *view) *news.Folder {
 	}
 	f.Conflicts, *last = s.conflicts, view{news.Dots(f.Shown), news.Dots(files)}
 	return f
+}
+
+// Waiting returns the work that is neither synced nor deposited.
+func (d *Device) Waiting() news.Waiting { return d.waiting(d.replica.Status()) }
+
+func (d *Device) waiting(s replica.Status) news.Waiting {
+	if len(d.Log().Members()) <= 1 {
+		return news.Waiting{}
+	}
+	changes := s.UnsyncedChanges - s.DepositedChanges - s.ArrivingChanges
+	return news.Waiting{Changes: changes, Since: s.Depot.Waiting.Since, CutOff: len(d.Online()) == 0 && s.Depot.Open == 0}
 }
 
 func (s *surveyor) addChanges(f *news.Folder, dots causal.Set, describe func(*folder.Tree, causal.Dot) (folder.Alteration, bool)) error {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/godbus/dbus/v5"
@@ -16,6 +18,11 @@ const (
 	logind        = "org.freedesktop.login1"
 	logindPath    = "/org/freedesktop/login1"
 	logindManager = logind + ".Manager"
+
+	// who names this program's inhibitors. The package's script for NetworkManager looks for it.
+	who = "Lockbox"
+	// usualLimit is logind's default for InhibitDelayMaxSec.
+	usualLimit = 5 * time.Second
 
 	// wakeLimit ends a sleep if logind never does. Time asleep does not count.
 	wakeLimit = time.Minute
@@ -77,7 +84,7 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 			}
 		}
 		if sleeps {
-			hooks.Sleep()
+			hooks.Sleep(warning(ctx, bus, delay))
 			_ = delay.Close()
 			overdue = time.After(wakeLimit)
 			continue
@@ -90,11 +97,50 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 	}
 }
 
+func warning(ctx context.Context, bus *dbus.Conn, delay *os.File) Warning {
+	w := Warning{At: time.Now(), Limit: usualLimit, Delay: delay}
+	w.programsBusy = func(ctx context.Context) bool { return programsBusy(ctx, bus) }
+	var micros uint64
+	if property(ctx, bus, "InhibitDelayMaxUSec", &micros) == nil {
+		w.Limit = time.Duration(min(micros, uint64(time.Hour.Microseconds()))) * time.Microsecond // It can be infinite.
+	}
+	return w
+}
+
+func property(ctx context.Context, bus *dbus.Conn, name string, into any) error {
+	return bus.Object(logind, logindPath).CallWithContext(ctx, busName+".Properties.Get", 0, logindManager, name).Store(into)
+}
+
+// programsBusy leaves out other users' programs, which cannot enter the mount. NetworkManager is one, and waits for this one.
+func programsBusy(ctx context.Context, bus *dbus.Conn) bool {
+	type inhibitor struct {
+		What, Who, Why, Mode string
+		User, Process        uint32
+	}
+	var all []inhibitor
+	_ = bus.Object(logind, logindPath).CallWithContext(ctx, logindManager+".ListInhibitors", 0).Store(&all) // Then none is known.
+	return slices.ContainsFunc(all, func(i inhibitor) bool {
+		return strings.Contains(i.What, "sleep") && i.Mode == "delay" && i.Who != who && int(i.User) == os.Getuid()
+	})
+}
+
+// AwaitWaking returns once no sleep is under way, or ctx ends.
+func AwaitWaking(ctx context.Context) {
+	bus, err := dbus.ConnectSystemBus(dbus.WithContext(ctx))
+	if err != nil {
+		return
+	}
+	defer bus.Close()
+	for sleeps := true; property(ctx, bus, "PreparingForSleep", &sleeps) == nil && sleeps; {
+		pace.Sleep(ctx, firstPause)
+	}
+}
+
 // delaySleep returns a file whose closing lets the machine sleep, or nil.
 func delaySleep(ctx context.Context, bus *dbus.Conn, why string) *os.File {
 	var fd dbus.UnixFD
 	call := bus.Object(logind, logindPath).CallWithContext(ctx, logindManager+".Inhibit", 0,
-		"sleep", "Lockbox", why, "delay")
+		"sleep", who, why, "delay")
 	if call.Store(&fd) != nil {
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/windows"
@@ -16,10 +17,13 @@ const (
 	resumed        = 0x12 // PBT_APMRESUMEAUTOMATIC, which comes whether or not a user is there
 )
 
+// limit is about how long Windows holds a sleep up.
+const limit = 2 * time.Second
+
 // followers has a *func(event uint32) as its key for each call of Follow.
 var followers sync.Map
 
-// announce holds the machine up until all have heard. Windows allows about two seconds for that.
+// announce holds the machine up until all have heard.
 func announce(_ uintptr, event uint32, _ uintptr) uintptr {
 	var hearing sync.WaitGroup
 	for hear := range followers.Range {
@@ -46,6 +50,9 @@ var subscribe = sync.OnceValue(func() error {
 // Check says why Follow would get no time before a sleep, if it would not.
 func Check(context.Context) error { return subscribe() }
 
+// AwaitWaking returns at once, since Windows does not say that a sleep is under way.
+func AwaitWaking(context.Context) {}
+
 // Follow calls the hooks until ctx ends.
 func Follow(ctx context.Context, _ string, hooks Hooks) {
 	events, heard := make(chan uint32), make(chan struct{})
@@ -63,7 +70,7 @@ func Follow(ctx context.Context, _ string, hooks Hooks) {
 		case event := <-events:
 			switch event {
 			case suspending:
-				hooks.Sleep()
+				hooks.Sleep(Warning{At: time.Now(), Limit: limit})
 			case resumed:
 				hooks.Wake()
 			}

@@ -17,7 +17,7 @@ func TestASleepWaitsForAllItsFollowersAtOnce(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		var heard [2]string
 		for i := range heard {
-			go Follow(ctx, "", Hooks{Sleep: func() { time.Sleep(time.Second); heard[i] += "sleep" }, Wake: func() { heard[i] += " wake" }})
+			go Follow(ctx, "", Hooks{Sleep: func(Warning) { time.Sleep(time.Second); heard[i] += "sleep" }, Wake: func() { heard[i] += " wake" }})
 		}
 		synctest.Wait()
 		start := time.Now()

@@ -2,6 +2,7 @@ package identity
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -14,10 +15,21 @@ const UnlockFileVar = "LOCKBOX_UNLOCK_FILE"
 // ErrKeyring reports that the keyring did not give a home's secret, and that no recovery key stood in.
 var ErrKeyring = errors.New("this home's secret is in the system keyring")
 
+// A NoSecretError says why neither the keyring nor the user could give a home a new secret.
+type NoSecretError struct{ Keyring, Prompt error }
+
+func (e *NoSecretError) Error() string {
+	return fmt.Sprintf("nothing to lock this home with: set %s to a file that holds a secret (keyring: %v; prompt: %v)", UnlockFileVar, e.Keyring, e.Prompt)
+}
+
+func (e *NoSecretError) Unwrap() []error { return []error{e.Keyring, e.Prompt} }
+
 // A User is the person, or the lack of one, behind a command.
 type User struct {
 	// Ask gets a hidden answer.
 	Ask func(question string) ([]byte, error)
+	// File stands in for UnlockFileVar, if that is not set.
+	File string
 	// Interrupted ends any wait for the system keyring. It may be nil.
 	Interrupted <-chan struct{}
 	// AwaitKeyring, if set, is called when the keyring's own prompt has been
@@ -30,7 +42,7 @@ type User struct {
 // key in the system keyring, else a passphrase that the user types.
 // Nothing is read or asked until the first Seal or Open.
 func Unlock(u User) Secret {
-	return &secret{source: user{u, os.Getenv(UnlockFileVar)}}
+	return &secret{source: user{u, cmp.Or(os.Getenv(UnlockFileVar), u.File)}}
 }
 
 type user struct {
@@ -57,8 +69,7 @@ func (u user) choose(salt []byte) (method, []byte, error) {
 	}
 	p, err := u.Ask("Choose a passphrase to lock this home: ")
 	if err != nil {
-		return 0, nil, fmt.Errorf("nothing to lock this home with: set %s to a file that holds a secret (keyring: %w; prompt: %w)",
-			UnlockFileVar, keyringErr, err)
+		return 0, nil, &NoSecretError{keyringErr, err}
 	}
 	p = canonical(p)
 	if err := checkStrength(p); err != nil {
