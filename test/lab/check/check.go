@@ -55,6 +55,8 @@ type Verdict struct {
 	// Deposited and DepositFloor are of the saves whose device keeps a hub. There is from a
 	// move until a save can be read, for those that could be there with a depot, unasked.
 	Deposited, DepositFloor, There []Wait
+	// Absences has each save that was not there.
+	Absences []Absence
 	// The shares are counted only in a workload with days.
 	ThereShare, SyncedShare, TookWork Share
 	Ops, Misses                       int
@@ -153,6 +155,7 @@ func (v *Verdict) add(part *Verdict) {
 	v.Deposited = append(v.Deposited, part.Deposited...)
 	v.DepositFloor = append(v.DepositFloor, part.DepositFloor...)
 	v.There = append(v.There, part.There...)
+	v.Absences = append(v.Absences, part.Absences...)
 	v.ThereShare.add(part.ThereShare)
 	v.SyncedShare.add(part.SyncedShare)
 	v.TookWork.add(part.TookWork)

@@ -58,8 +58,19 @@ func (s *story) countThere(best ideals, o *operation, move plan.Use) {
 		w.Took = max(0, at-move.From)
 	}
 	// What only a depot has when its author is removed waits until the owner asks for it.
-	if copied, _ := best[0].Copied(o.Slot, o.Due); could(best[0]) && s.Role(o.Slot, copied) == plan.Member {
+	copied, _ := best[0].Copied(o.Slot, o.Due)
+	unasked := could(best[0]) && s.Role(o.Slot, copied) == plan.Member
+	if unasked {
 		s.There = append(s.There, w)
+	}
+	switch {
+	case at <= by:
+	case unasked:
+		s.Absences = append(s.Absences, Absence{w, s.whyAbsent(o, move)})
+	case could(best[0]):
+		s.Absences = append(s.Absences, Absence{w, AuthorRemoved})
+	default:
+		s.Absences = append(s.Absences, Absence{w, ImpossibleInTime})
 	}
 }
 

@@ -159,3 +159,6 @@ func (c *Circle) byHub(slot int, t time.Duration, onward func(hub Place) Link) (
 	}
 	return best
 }
+
+// IsDown reports whether an outage has a hub at time t.
+func (w *World) IsDown(hub int, t time.Duration) bool { return w.outage(hub, t) != "" }

@@ -86,6 +86,8 @@ const (
 	Refused   Kind = "refused"  // the device turned down a push
 	Keyed     Kind = "keyed"    // Op, and the Keys of what that save added
 	Attached  Kind = "attached" // Hub, which has welcomed the device
+	Served    Kind = "served"   // Hub, whose depot has answered the device
+	Left      Kind = "left"     // Hub, and the Err for which the device has left its depot
 	Down      Kind = "down"     // killed or paused; a kill has Disk
 	Up        Kind = "up"       // started or resumed
 	Crashed   Kind = "crashed"  // Err; the device stopped outside the plan

@@ -20,6 +20,9 @@ type Days struct {
 	// ThereBestUnasked is ThereBest without what a removed device left, which has to be recovered.
 	ThereBestUnasked float64 `json:"there_best_unasked"`
 
+	// Absent has the saves that were not there, by reason, the commonest first.
+	Absent []Absent `json:"absent"`
+
 	SyncedOf          int     `json:"synced_10s_of"`
 	SyncedShare       float64 `json:"synced_10s_share"`
 	SyncedBest        float64 `json:"synced_10s_best"`
@@ -40,7 +43,7 @@ type Days struct {
 func days(v *check.Verdict) *Days {
 	d := &Days{
 		Deposited: spread(v.Deposited), DepositFloor: spread(v.DepositFloor), There: spread(v.There),
-		TurnedAway: v.TurnedAway, SlipsLeft: v.SlipsLeft,
+		Absent: absences(v), TurnedAway: v.TurnedAway, SlipsLeft: v.SlipsLeft,
 		SlowestDeposits: slowest(v.Plan, v.Deposited, nil), SlowestThere: slowest(v.Plan, v.There, nil),
 	}
 	d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot = fractions(v.ThereShare)
@@ -63,6 +66,6 @@ func (d *Days) shares() string {
 		row("there in 10 s", d.ThereOf, d.ThereShare, d.ThereBest, d.ThereBestNoDepot) +
 		fmt.Sprintf("%-38s %10.1f\n", "  with no `recover`", 100*d.ThereBestUnasked) +
 		row("synced in 10 s", d.SyncedOf, d.SyncedShare, d.SyncedBest, d.SyncedBestNoDepot) +
-		row("took work", d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot) +
+		row("took work", d.TookWorkOf, d.TookWorkShare, d.TookWorkBest, d.TookWorkBestNoDepot) + d.absences() +
 		fmt.Sprintf("\ndepots refused %d calls of evicted devices, and ended with slips for %d\n", d.TurnedAway, d.SlipsLeft)
 }
