@@ -26,10 +26,14 @@ type runCommand struct {
 	Mount      bool          `xor:"mode" help:"Do the file operations through each device's mount."`
 	PerProcess int           `default:"250" help:"The most devices that share a process."`
 	Hubs       int           `default:"3" help:"How many hubs to run, if the workload has no regions."`
+	HubCores   int           `placeholder:"N" help:"Hold each hub to this many cores."`
 	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
 	AllAtOnce  bool          `help:"After the load, start the devices that have slept through it all at once, and not in turns."`
 	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
+
+	OnlySetup bool   `group:"Setting up once" xor:"setup" help:"Stop once the circles are set up, and leave them in --dir."`
+	From      string `group:"Setting up once" xor:"setup" type:"existingdir" placeholder:"DIR" help:"Start from a copy of what --only-setup has left there, for the same workload, seed, scale and rate."`
 
 	Hosts     []string  `group:"Across machines" placeholder:"HOST:PORT" help:"Every shard's address, in order. A shard also uses one port after its own for each of its processes. Anyone who reaches these can disturb the run."`
 	Shard     int       `group:"Across machines" help:"This machine's place in --hosts, from 0. Shard 0 prints the report."`
@@ -49,6 +53,10 @@ func (c *runCommand) Validate() error {
 	switch {
 	case c.Rate < 0 || c.Scale < 0 || c.PerProcess < 1 || c.Hubs < 1:
 		return errors.New("--rate and --scale cannot be negative, and --per-process and --hubs must be 1 or more")
+	case c.HubCores < 0:
+		return errors.New("--hub-cores cannot be negative")
+	case c.OnlySetup && c.Dir == "":
+		return errors.New("--only-setup needs a --dir in which to leave it")
 	case c.Shard < 0 || c.Shard >= max(1, len(c.Hosts)):
 		return errors.New("--shard must be a place in --hosts, counted from 0")
 	}
@@ -109,7 +117,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	if c.HubsApart && len(c.Hosts) <= c.Hubs {
 		return shard.Config{}, fmt.Errorf("--hubs-apart needs more hosts than the %d hubs", c.Hubs)
 	}
-	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, AllAtOnce: c.AllAtOnce, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile}
+	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, AllAtOnce: c.AllAtOnce, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile, From: stage.Dir(c.From)}
 	if c.Processes {
 		setting.PerProcess = 1
 	}
@@ -118,7 +126,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	}
 	self, err := os.Executable()
 	return shard.Config{
-		Setting: setting, Shard: c.Shard, Start: c.Start, Destroyed: c.Judging.Destroyed,
+		Setting: setting, Shard: c.Shard, Start: c.Start, Destroyed: c.Judging.Destroyed, HubCores: c.HubCores, OnlySetup: c.OnlySetup,
 		Command: []string{self, "play"}, Progress: os.Stderr,
 	}, err
 }

@@ -177,6 +177,9 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	go p.recordUsage(ctx, fmt.Sprint("devices ", p.Seat.Process), func() int { return len(actors) })
 	var all, dormant sync.WaitGroup
 	setups, returns := newTurns(turnsAtOnce), newTurns(turnsAtOnce)
+	if p.From != "" { // Most of a start is waiting.
+		setups = newTurns(8 * turnsAtOnce)
+	}
 	if p.AllAtOnce {
 		returns = newTurns(len(actors))
 	}

@@ -25,6 +25,9 @@ func (l *life) setUp() error {
 		}
 		defer l.setupTurn.end()
 	}
+	if l.From != "" {
+		return l.resume()
+	}
 	enter := l.found
 	if l.slot > 0 {
 		enter = l.joinFounder
@@ -58,6 +61,29 @@ func (l *life) setUp() error {
 		return l.shelve()
 	}
 	return err
+}
+
+// resume is setUp for a founder whose home has been copied from an earlier setup. A dormant one stays shut down.
+func (l *life) resume() error {
+	defer l.waiting.Store(nil)
+	if l.circle.Dormant(l.slot) {
+		l.dead.Store(true)
+		close(l.shelved)
+		return nil
+	} else if err := l.takeTurn(l.ctx, l.start); err != nil {
+		return err
+	}
+	return l.until(l.current(), true)
+}
+
+// companions counts the other founders that run during this setup.
+func (l *life) companions() (n int) {
+	for slot := range l.circle.Founders {
+		if slot != l.slot && (l.From == "" || !l.circle.Dormant(slot)) {
+			n++
+		}
+	}
+	return n
 }
 
 func (l *life) await(format string, args ...any) {
@@ -110,8 +136,8 @@ func (l *life) until(r *running, withFiles bool) error {
 	c := l.circle
 	for {
 		switch s := r.Status(); {
-		case len(s.Log.Members()) < c.Founders || s.PeersOnline < c.Founders-1:
-			l.await("reaches %d of %d other founders, and knows %d", s.PeersOnline, c.Founders-1, len(s.Log.Members())-1)
+		case len(s.Log.Members()) < c.Founders || s.PeersOnline < l.companions():
+			l.await("reaches %d of %d other founders, and knows %d", s.PeersOnline, l.companions(), len(s.Log.Members())-1)
 		case !s.HubConnected:
 			l.await("has no hub")
 		case withFiles && (s.Files < c.Files || s.Unsynced > 0 && c.Founders > 1 || s.StaleEnvelopes > 0 || s.State != stateMember):

@@ -160,6 +160,7 @@ type Run struct {
 	Shard     int            `json:"shard"`
 	Shards    int            `json:"shards"`
 	Hubs      int            `json:"hubs"`
+	HubsApart bool           `json:"hubs_apart,omitempty"`
 	Processes bool           `json:"processes"`
 	Mount     bool           `json:"mount"`
 	// Freeze is when the first hub is paused, or 0.

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -73,6 +74,9 @@ func (s *shard) newProcess(index int, parties []faultnet.Party) (*process, error
 func (p *process) Start() error {
 	c := &child{cmd: exec.Command(p.s.Command[0], p.s.Command[1:]...), ended: make(chan struct{})}
 	c.cmd.Stderr, c.cmd.ExtraFiles = p.s.Progress, []*os.File{p.socket, p.packets}
+	if cores := p.cores(); cores > 0 {
+		c.cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", cores))
+	}
 	output, err := c.cmd.StdoutPipe()
 	if err != nil {
 		return err
@@ -90,6 +94,23 @@ func (p *process) Start() error {
 	brief.Seat = stage.Seat{Shard: int32(p.s.Shard), Process: int32(p.index)}
 	p.order(stage.Order{Brief: &brief, Zero: p.s.clock.Zero()})
 	return nil
+}
+
+// cores returns how many the process may use, or 0 for all. Processes that are full of devices share them out,
+// since each would otherwise spend a quarter of its time on waking threads that find nothing to do.
+func (p *process) cores() int {
+	if !p.parties[0].IsDevice() {
+		return p.s.HubCores
+	} else if p.s.Signals || p.s.Mount {
+		return 0
+	}
+	sharers := 0
+	for _, other := range p.s.processes {
+		if other.parties[0].IsDevice() {
+			sharers++
+		}
+	}
+	return (runtime.GOMAXPROCS(0) + sharers - 1) / sharers
 }
 
 func (p *process) order(o stage.Order) {
@@ -170,7 +191,7 @@ func (p *process) finish(ctx context.Context) {
 const dismissWait = 10 * time.Second
 
 // dismiss ends the process, if it still runs, and frees the port.
-func (p *process) dismiss() {
+func (p *process) dismiss(wait time.Duration) {
 	defer p.socket.Close()
 	defer p.packets.Close()
 	if p.child == nil {
@@ -179,7 +200,7 @@ func (p *process) dismiss() {
 	p.child.expected.Store(true)
 	_ = p.child.orders.Close()                     // closed already if it has ended
 	_ = p.child.cmd.Process.Signal(continueSignal) // likewise
-	timer := time.AfterFunc(dismissWait, func() { _ = p.child.cmd.Process.Kill() })
+	timer := time.AfterFunc(wait, func() { _ = p.child.cmd.Process.Kill() })
 	defer timer.Stop()
 	<-p.child.ended
 }

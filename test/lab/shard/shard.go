@@ -37,6 +37,10 @@ type Config struct {
 	Start time.Time
 	// Destroyed is how many other shards may vanish.
 	Destroyed int
+	// HubCores, unless 0, is the most that each hub may use.
+	HubCores int
+	// OnlySetup ends the run before its load, with every device and hub shut down.
+	OnlySetup bool
 	// Command starts a process that calls player.Play.
 	Command []string
 	// Progress gets a line for each phase, and the processes' logs.
@@ -49,6 +53,7 @@ type shard struct {
 	layout    *stage.Layout
 	clock     *plan.Clock
 	tape      *tape
+	earlier   []*record.Event // of the setup that was copied
 	processes []*process
 	brief     stage.Brief
 	fail      context.CancelCauseFunc
@@ -60,7 +65,7 @@ type shard struct {
 }
 
 // Run runs the shard to the end. On the first shard it returns the paths of
-// all the records, and on any other none.
+// all the records, and on any other none, as it does after only a setup.
 func Run(ctx context.Context, cfg Config) (records []string, err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	s := &shard{Config: cfg, plan: plan.New(cfg.Workload), clock: plan.NewClock(), fail: fail}
@@ -83,7 +88,7 @@ func (s *shard) open(ctx context.Context) (release func(), err error) {
 	release = func() {
 		s.tasks.Wait()
 		for _, p := range s.processes {
-			p.dismiss()
+			p.dismiss(dismissWait)
 		}
 		for _, c := range slices.Backward(closers) {
 			_ = c.Close() // whatever mattered has been read back already
@@ -99,6 +104,9 @@ func (s *shard) open(ctx context.Context) (release func(), err error) {
 		return release, err
 	}
 	closers = append(closers, s.tape)
+	if s.earlier, err = s.copySetup(); err != nil {
+		return release, fmt.Errorf("start from %s: %w", s.From, err)
+	}
 	desk, err := s.listen(0)
 	if err != nil {
 		return release, err
@@ -144,10 +152,16 @@ func (s *shard) run(ctx context.Context) ([]string, error) {
 	}
 	s.emit(record.Event{Kind: record.Opened, Run: &record.Run{
 		Version: record.Version, Workload: s.Workload, Shard: s.Shard, Shards: len(s.Hosts),
-		Hubs: s.Hubs, Processes: s.Signals, Mount: s.Mount, Freeze: s.Freeze, Fsync: fsync,
+		Hubs: s.Hubs, HubsApart: s.HubsApart, Processes: s.Signals, Mount: s.Mount, Freeze: s.Freeze, Fsync: fsync,
 	}})
+	for _, e := range s.earlier {
+		s.tape.Add(e.Line())
+	}
 	if err := s.setUp(ctx); err != nil {
 		return nil, err
+	} else if s.OnlySetup {
+		s.say("setup took %.1f s", time.Since(began).Seconds())
+		return nil, s.leaveSetup(ctx)
 	}
 	s.say("setup took %.1f s; the load starts at %s and lasts %v", time.Since(began).Seconds(), s.clock.Zero().Format(time.RFC3339), s.Workload.Duration.Time())
 	copies := s.copyRecords(ctx)
@@ -188,11 +202,15 @@ func (s *shard) tick(ctx context.Context) {
 // finish collects each process's final state, and waits for it to end.
 func (s *shard) finish(ctx context.Context) {
 	s.publish(func(n *News) { n.Finished = true })
+	s.devicesThenHubs(func(p *process) { p.finish(ctx) })
+}
+
+func (s *shard) devicesThenHubs(do func(*process)) {
 	for _, hubs := range []bool{false, true} {
 		var all sync.WaitGroup
 		for _, p := range s.processes {
 			if p.parties[0].IsDevice() != hubs {
-				all.Go(func() { p.finish(ctx) })
+				all.Go(func() { do(p) })
 			}
 		}
 		all.Wait()

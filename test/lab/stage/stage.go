@@ -30,6 +30,8 @@ type Setting struct {
 	Signals bool
 	Mount   bool
 	Profile bool
+	// From, unless empty, is the directory of an earlier setup, which this one copies.
+	From Dir
 	// LogLevel is how much of the product's logs goes to standard error.
 	LogLevel slog.Level
 }
