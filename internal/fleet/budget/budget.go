@@ -29,12 +29,16 @@ const (
 	round = 4 * time.Millisecond
 	// turn is the least that a Tab spends. It is about what a small deposit costs.
 	turn = 500 * time.Microsecond
+	// A budget is short for shortFor after some work has waited longWait.
+	longWait, shortFor = 50 * time.Millisecond, 2 * time.Second
 )
 
 // A Budget is safe for concurrent use. The zero Budget is ready.
 type Budget struct {
 	// Waits counts the times that work has been held back.
 	Waits atomic.Int64
+
+	shortUntil atomic.Pointer[time.Time]
 
 	mu     sync.Mutex
 	spent  time.Duration // in this round; once that is over, a goroutine is on its way to begin the next
@@ -91,7 +95,17 @@ func (b *Budget) Spend(kind Kind, cost time.Duration) {
 	q.waiting, q.given = append(q.waiting, w), max(q.given, b.served) // Being idle earns nothing.
 	b.mu.Unlock()
 	b.Waits.Add(1)
+	began := time.Now()
 	<-w.turn
+	if time.Since(began) >= longWait {
+		b.shortUntil.Store(new(time.Now().Add(shortFor)))
+	}
+}
+
+// Short reports whether work has lately had to wait long for a processor.
+func (b *Budget) Short() bool {
+	until := b.shortUntil.Load()
+	return until != nil && time.Now().Before(*until)
 }
 
 // turnRounds goes to the back of the run queue before each round, and returns after one that is not used up.

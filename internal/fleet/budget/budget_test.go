@@ -68,3 +68,22 @@ func TestNobodyWaitsForEver(t *testing.T) {
 		}
 	})
 }
+
+func TestABudgetIsShortOnlyAfterALongWait(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		b := Budget{spent: round} // The test turns the rounds.
+		for _, wait := range []time.Duration{longWait / 2, longWait} {
+			go b.Spend(Urgent, round)
+			time.Sleep(wait)
+			b.beginRound()
+			synctest.Wait()
+			if b.Short() != (wait == longWait) {
+				t.Errorf("after a wait of %v, that it is short is %t", wait, b.Short())
+			}
+		}
+		time.Sleep(shortFor)
+		if b.Short() {
+			t.Error("it stays short")
+		}
+	})
+}

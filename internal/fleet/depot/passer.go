@@ -153,7 +153,7 @@ func (p *passer) catchUp(ctx context.Context, a *account) {
 		if e.tried == nil {
 			e.tried = make(chan struct{})
 		}
-		if r.pause == 0 {
+		if r.pause == 0 && !p.depot.hasLost(r.hub) {
 			visits = append(visits, e.tried)
 		} else if r.noDepot {
 			without = append(without, r.hub)
@@ -167,6 +167,9 @@ func (p *passer) catchUp(ctx context.Context, a *account) {
 		}
 	}
 }
+
+// hasLost reports whether a hub that has answered in this run no longer does.
+func (d *Depot) hasLost(hub org.Key) bool { return d.hub.HasTold(hub) && !d.hub.Reaches(hub) }
 
 func (p *passer) orderAll(kind routeKey, a *account, delay time.Duration, ordered func(*route, *errand)) {
 	others, _ := p.depot.hub.Keepers(a.id)

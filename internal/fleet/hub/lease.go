@@ -7,6 +7,7 @@ package hub
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -105,9 +106,16 @@ func (s *server) serveWatcher(ctx context.Context, c *wire.Conn, id circle.Devic
 		return refusal
 	}
 	s.watchers.Add(1)
-	defer s.watchers.Add(-1)
-	d := &session{conn: c, device: id, heads: m.Heads, watching: true}
+	d := &session{conn: c, device: id, heads: m.Heads, watching: true, uncount: sync.OnceFunc(func() { s.watchers.Add(-1) })}
+	defer d.uncount()
 	return s.serveSession(ctx, d, m.Circle, s.crowded())
+}
+
+// promote attaches a watcher over the same connection. It stays a watcher until it has a seat, so its relayed streams go on.
+func (s *server) promote(ctx context.Context, watcher *session, hello *wire.Attach) *wire.Refusal {
+	watcher.uncount()
+	watcher.conn.Send(&wire.Done{})
+	return s.serve(ctx, watcher.conn, watcher.device, hello)
 }
 
 func (s *server) crowded() bool {
@@ -131,6 +139,17 @@ func (r *room) addWatcher(s *session) {
 	}
 	r.watchers.Store(new(append(slices.Clone(r.watching()), s)))
 	s.seated.Store(true)
+}
+
+// endWatchOn follows a promotion.
+func (r *room) endWatchOn(c *wire.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, s := range r.watching() {
+		if s.conn == c {
+			r.removeWatcher(s)
+		}
+	}
 }
 
 func (r *room) removeWatcher(s *session) {

@@ -57,6 +57,7 @@ type session struct {
 	asking  atomic.Int32 // vouchers that it waits for
 
 	watching bool         // it is attached to another hub
+	uncount  func()       // takes a watcher out of the hub's count, once
 	skipped  int          // beats in a row; only the store's beat uses it
 	heard    atomic.Int64 // the date of its last message whose date is known
 	advising sync.Mutex
@@ -179,6 +180,7 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 	defer d.room.leave(d)
 	defer s.relay.closeInvites(d)
 	if !d.watching {
+		d.room.endWatchOn(c)
 		s.greet(ctx, d, verdict)
 	}
 
@@ -201,6 +203,9 @@ func (s *server) serveSession(ctx context.Context, d *session, id circle.ID, ful
 		}
 		if err != nil || allowance.Wait(ctx) != nil {
 			return nil
+		}
+		if hello, ok := m.(*wire.Attach); ok && d.watching && hello.Circle == id {
+			return s.promote(ctx, d, hello)
 		}
 		if refusal := cmp.Or(s.handle(ctx, d, call, m), s.barred(d)); refusal != nil {
 			return refusal

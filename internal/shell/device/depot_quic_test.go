@@ -169,6 +169,27 @@ func TestASlowKeeperKeepsItsDevices(t *testing.T) {
 	})
 }
 
+// A hub that is short of CPU is late even with its acknowledgements, and only its kernel still answers.
+func TestAKeeperThatRunsLateKeepsItsDevices(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		own := a.Hub().Attached()
+		var strayed atomic.Bool
+		c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+			if isHandshake(packet) && c.isHub(to) && to.String() != own {
+				strayed.Store(true)
+			}
+			return true
+		}))
+		c.freeze(own)
+		time.AfterFunc(700*time.Millisecond, func() { c.freeze("") })
+		if c.deposit(a, noteSize); strayed.Load() || a.Hub().Attached() != own {
+			c.t.Errorf("the device has gone from %s to %s, and that another keeper was dialled is %t", own, a.Hub().Attached(), strayed.Load())
+		}
+	})
+}
+
 func TestADeviceStartsAtTheSiteThatWasNearest(t *testing.T) {
 	onCampus(t, 2, func(c *campus) {
 		a, _ := c.nodes[0].down(), c.nodes[1].down()

@@ -19,7 +19,7 @@ const (
 	// firstWordWait is how long a keeper has to answer, if another is left to try. One that is cut off from the rest may be slow to refuse.
 	firstWordWait = 2500 * time.Millisecond
 	// A keeper is late once it has acknowledged no packet for lateTrips round trips and lateSlack. That leaves time to send a
-	// lost one again. A hub that is only overloaded goes on acknowledging, and so does not send its devices to the next.
+	// lost one again. A hub that is only overloaded must not send its devices to the next, which would then be so too.
 	lateTrips, lateSlack = 2, 200 * time.Millisecond
 	// A call on QUIC sounds its path at each soundEvery while it is in use, and tries TCP after soundTries in vain.
 	soundEvery, soundTries = time.Second, 3
@@ -84,10 +84,24 @@ func (c *depotCaller) overtakeMute(ctx context.Context, l *depotLink, rivals []o
 func (c *depotCaller) overtakeLate(ctx context.Context, l *depotLink, keeper org.Hub) {
 	for c.awaitLate(ctx, l) {
 		signs, rivals := l.urgent.Signs(), slices.DeleteFunc(c.hub.Keepers(), keeper.Is)
-		c.challenge(ctx, l, rivals, errLate, func() bool { return l.urgent.Signs() == signs })
+		if !c.isOnlyBusy(ctx, l, keeper) && l.urgent.Signs() == signs {
+			c.challenge(ctx, l, rivals, errLate, func() bool { return l.urgent.Signs() == signs })
+		}
 		pace.Sleep(ctx, pace.Jitter(firstWordWait))
 		pace.Poke(l.used) // It may be late still.
 	}
+}
+
+// isOnlyBusy reports whether a late keeper's machine is there. On TCP its kernel would have acknowledged
+// the packets. On QUIC that is the hub's own work, so the kernel is asked for a connection.
+func (c *depotCaller) isOnlyBusy(ctx context.Context, l *depotLink, keeper org.Hub) bool {
+	lanes := l.urgent.Lanes()
+	if lanes == nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, lanes.RTT()+lateSlack/2)
+	defer cancel()
+	return c.hub.Accepts(ctx, keeper)
 }
 
 // challenge dials the rivals, and hands over to the first that answers if the call is still worth leaving.

@@ -86,8 +86,13 @@ func (c *Client) FellSilent(pipe *wire.Pipe) {
 	}
 }
 
-// NoteBrokenUDP says that a keeper which has stopped answering by QUIC does so by TCP.
-func (c *Client) NoteBrokenUDP() { c.udp.noteSilence() }
+// NoteBrokenUDP says that a keeper which has stopped answering by QUIC does so by TCP. UDP then rests at once:
+// either the path drops it, or the hub is too busy for it, and another handshake would help neither.
+func (c *Client) NoteBrokenUDP() {
+	c.udp.mu.Lock()
+	defer c.udp.mu.Unlock()
+	c.udp.restsTo = time.Now().Add(udpRest)
+}
 
 // UDPRest returns for how much longer UDP is left alone.
 func (c *Client) UDPRest() time.Duration {

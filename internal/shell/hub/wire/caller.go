@@ -43,8 +43,10 @@ type Caller struct {
 	beats int          // only the reading goroutine uses it
 	heard atomic.Int64 // when the last message came, as the time since began
 	began time.Time
-	done  chan struct{}
-	err   error // set before done is closed
+	// promoting is set once Promote has asked for the connection, and promoted once the reading has been left to it.
+	promoting, promoted atomic.Bool
+	done                chan struct{}
+	err                 error // set before done is closed
 }
 
 // NewCaller takes over the reading of c until it fails or is closed. notice
@@ -57,7 +59,7 @@ func NewCaller(c *Conn, notice func(Message) error) *Caller {
 			caller.err = caller.read(beat, notice)
 		}
 		beat.Stop()
-		c.Close()
+		caller.hangUp()
 		close(caller.done)
 	}()
 	return caller
@@ -83,6 +85,11 @@ func (c *Caller) read(beat *time.Timer, notice func(Message) error) error {
 			c.Send(&Ping{})
 		}
 		c.beats++
+	case *Done:
+		if c.promoting.Load() {
+			c.promoted.Store(true)
+			return errPromoted
+		}
 	case *Refusal:
 		return m
 	}
@@ -114,13 +121,22 @@ func (c *Caller) Ended() bool {
 	}
 }
 
+// Promoted reports whether it has ended by leaving its connection to Promote.
+func (c *Caller) Promoted() bool { return c.promoted.Load() }
+
 // Err says why the connection ended, once Done is closed.
 func (c *Caller) Err() error { return c.err }
 
-// Stop closes the connection and waits for Done.
+// Stop closes the connection, unless Promote has taken it, and waits for Done.
 func (c *Caller) Stop() {
-	c.Close()
+	c.hangUp()
 	<-c.done
+}
+
+func (c *Caller) hangUp() {
+	if !c.promoted.Load() {
+		c.Close()
+	}
 }
 
 // Tell sends a request whose answer does not matter.

@@ -69,6 +69,7 @@ func (l *Lease) Lapsed() bool { return len(l.Unheard) >= 2 }
 
 // Watch is the hello of a device that is attached to another hub. It is answered as Attach is,
 // but only records and confirmations pass, and the device does not count as online here.
+// From protocol 5, an Attach may follow on the same connection.
 type Watch struct {
 	_      struct{} `cbor:",toarray"`
 	Hubs   []byte   // as in Attach
