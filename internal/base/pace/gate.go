@@ -43,8 +43,8 @@ type Gate struct {
 	pause time.Duration
 }
 
-// lag takes a second look before it reports a long wait, since the system may only have paused the process.
-func lag() time.Duration {
+// Lag returns the process's wait for a processor. It takes a second look before it reports a long wait, since the system may only have paused the process.
+func Lag() time.Duration {
 	first := yield()
 	if first < calmLag {
 		return first
@@ -66,7 +66,7 @@ func (g *Gate) Try(rank Rank) time.Duration {
 	} else if wait := g.left(rank); wait > 0 {
 		return wait
 	}
-	measure := lag
+	measure := Lag
 	if g.Lag != nil {
 		measure = g.Lag
 	}

@@ -49,7 +49,7 @@ func TestASilentStandbyHoldsUpNoMove(t *testing.T) {
 	inRegions(t, func(t *testing.T, o *hubtest.Org, hubs []*hubtest.Hub, d []*hubtest.Device) {
 		o.Cut(hubs[0].Host)
 		hubs[2].Stop()
-		o.Pass(2 * time.Second)
+		o.Pass(4 * time.Second) // The last keeper waits 2 s for the others.
 		if d[0].Attached() != hubs[1].Addr {
 			t.Errorf("the device is at %q", d[0].Attached())
 		}

@@ -64,6 +64,7 @@ type Config struct {
 	Disk    disk.FS   // must lead to Home
 	Rand    io.Reader // must be safe for concurrent use
 	Now     func() time.Time
+	Lag     func() time.Duration // as in pace.Gate
 
 	// laterGuarded says that the keys have adopted the spare of a later membership, which is under the hub policy.
 	laterGuarded bool

@@ -45,20 +45,21 @@ func (d *FS) change(do func() error) error {
 // Create implements disk.FS.
 func (d *FS) Create(name string) (f disk.File, err error) {
 	err = d.change(func() (err error) {
-		f, err = d.wrap(d.FS.Create(name))
+		f, err = d.wrap(name, d.FS.Create)
 		return err
 	})
 	return f, err
 }
 
 // Open implements disk.FS.
-func (d *FS) Open(name string) (disk.File, error) { return d.wrap(d.FS.Open(name)) }
+func (d *FS) Open(name string) (disk.File, error) { return d.wrap(name, d.FS.Open) }
 
-func (d *FS) wrap(f disk.File, err error) (disk.File, error) {
+func (d *FS) wrap(name string, open func(string) (disk.File, error)) (disk.File, error) {
+	f, err := open(name)
 	if err != nil {
 		return nil, err
 	}
-	return file{f, d}, nil
+	return file{f, d, name == reserve}, nil
 }
 
 // Mkdir implements disk.FS.
@@ -86,7 +87,18 @@ func (d *FS) Sync(files ...disk.File) error {
 
 type file struct {
 	disk.File
-	d *FS
+	d      *FS
+	hollow bool
+}
+
+// reserve is the room that a device holds back for a full disk. A fleet's would take more than its files.
+const reserve = "store/reserve"
+
+func (f file) Allocate(size int64) error {
+	if f.hollow {
+		return f.Truncate(size)
+	}
+	return f.File.Allocate(size)
 }
 
 func (f file) WriteAt(p []byte, off int64) (n int, err error) {

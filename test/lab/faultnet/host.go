@@ -148,6 +148,12 @@ func (h *Host) Thaw() {
 	}
 }
 
+// Lag is pace.Lag for a party that gets no processor while it is frozen, and so begins no dials.
+func (h *Host) Lag() time.Duration {
+	h.waitThaw()
+	return pace.Lag()
+}
+
 func (h *Host) waitThaw() {
 	if thawed := h.frozen.Load(); thawed != nil {
 		<-*thawed

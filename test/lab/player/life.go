@@ -143,7 +143,7 @@ func (l *life) mountPoint() string { return filepath.Join(l.dir, "mount") }
 func (l *life) config() device.Config {
 	return device.Config{
 		Home: stage.Home(l.dir), Secret: secret, Listen: l.party.Addr().String(),
-		Network: l.host, Disk: l.disk, Logger: l.deviceLogger(), Tap: l.observe,
+		Network: l.host, Disk: l.disk, Logger: l.deviceLogger(), Tap: l.observe, Lag: l.host.Lag,
 	}
 }
 

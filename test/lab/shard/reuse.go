@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io/fs"
@@ -65,5 +66,21 @@ func (s *shard) copyHome(from string) error {
 	if _, absent := os.Stat(from); err != nil || errors.Is(absent, fs.ErrNotExist) {
 		return err
 	}
-	return os.CopyFS(filepath.Join(string(s.Dir), name), os.DirFS(from))
+	return fs.WalkDir(os.DirFS(string(s.From)), filepath.ToSlash(name), func(name string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		} else if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(string(s.Dir), name), 0o700)
+		}
+		return copyFile(filepath.Join(string(s.From), name), filepath.Join(string(s.Dir), name))
+	})
+}
+
+// copyFile gives no room to the zeros at a file's end, as os.CopyFS would.
+func copyFile(from, to string) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.WriteFile(to, bytes.TrimRight(data, "\x00"), 0o600), os.Truncate(to, int64(len(data))))
 }
