@@ -29,6 +29,7 @@ type runCommand struct {
 	HubCores   int           `placeholder:"N" help:"Hold each hub to this many cores."`
 	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
 	AllAtOnce  bool          `help:"After the load, start the devices that have slept through it all at once, and not in turns."`
+	Tidy       bool          `help:"Delete the home of each such device once its final state is recorded, to save disk."`
 	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
 
@@ -117,7 +118,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	if c.HubsApart && len(c.Hosts) <= c.Hubs {
 		return shard.Config{}, fmt.Errorf("--hubs-apart needs more hosts than the %d hubs", c.Hubs)
 	}
-	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, AllAtOnce: c.AllAtOnce, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile, From: stage.Dir(c.From)}
+	setting := stage.Setting{Workload: w, Hubs: c.Hubs, HubsApart: c.HubsApart, Freeze: c.FreezeHub, AllAtOnce: c.AllAtOnce, Tidy: c.Tidy, PerProcess: c.PerProcess, Signals: c.Processes, Mount: c.Mount, LogLevel: c.Log, Profile: c.Profile, From: stage.Dir(c.From)}
 	if c.Processes {
 		setting.PerProcess = 1
 	}

@@ -122,6 +122,26 @@ func TestAllDormantDevicesReturnAtOnce(t *testing.T) {
 	}
 }
 
+func TestARunStartsFromAnEarlierSetup(t *testing.T) {
+	t.Parallel()
+	const workload = "testdata/short-days.json"
+	setup, used := t.TempDir(), t.TempDir()
+	if out, err := command(t, "run", workload, "--only-setup", "--dir", setup).CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	r := lab(t, "run", workload, "--from", setup, "--tidy", "--dir", used)
+	checkPromises(t, r)
+	if r.ThereOf < 30 || r.TookWorkOf != 2 || r.Synced.Never > 0 {
+		t.Errorf("the run fell short:\n%s", r.Table())
+	}
+	for complaint, flags := range map[string][]string{"another workload": {"--from", setup, "--seed", "77"}, "not a setup": {"--from", used}} {
+		out, err := command(t, append([]string{"run", workload, "--dir", t.TempDir()}, flags...)...).CombinedOutput()
+		if err == nil || !bytes.Contains(out, []byte(complaint)) {
+			t.Errorf("%v gives %v\n%s", flags, err, out)
+		}
+	}
+}
+
 func inShards(t *testing.T, workload string, port int) *report.Report {
 	// Each shard has a loopback address made from this process's id, so that no
 	// other test wants its ports.

@@ -3,6 +3,7 @@ package player
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -104,6 +105,9 @@ func (a *actor) hibernate(ctx context.Context, back *turn) error {
 		if own := a.standing(); a.settled(ctx, own) {
 			a.rested.Store(&own)
 			a.end(a.ctx)
+			if a.Tidy {
+				a.check(os.RemoveAll(a.dir))
+			}
 			break
 		}
 	}

@@ -97,7 +97,7 @@ func (p *process) Start() error {
 }
 
 // cores returns how many the process may use, or 0 for all. Processes that are full of devices share them out,
-// since each would otherwise spend a quarter of its time on waking threads that find nothing to do.
+// since each would otherwise spend a fifth of its time on waking threads that find nothing to do.
 func (p *process) cores() int {
 	if !p.parties[0].IsDevice() {
 		return p.s.HubCores
@@ -110,7 +110,7 @@ func (p *process) cores() int {
 			sharers++
 		}
 	}
-	return (runtime.GOMAXPROCS(0) + sharers - 1) / sharers
+	return max(2, (runtime.GOMAXPROCS(0)+sharers-1)/sharers) // With one, a garbage collection would stall them all.
 }
 
 func (p *process) order(o stage.Order) {

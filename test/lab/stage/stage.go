@@ -24,6 +24,8 @@ type Setting struct {
 	Freeze time.Duration
 	// AllAtOnce has the dormant devices return together.
 	AllAtOnce bool
+	// Tidy has their homes deleted once they have given their final state.
+	Tidy bool
 	// PerProcess is the most devices that share a process.
 	PerProcess int
 	// Signals makes kills and pauses real. It needs one device to a process.
