@@ -32,6 +32,15 @@ func (o *Org) Circle(user string, names ...string) []*Node {
 	return devices
 }
 
+// Rescue gets a new node into a user's circle, by way of the last hub and with the first admin's approval. It does not start the device.
+func (o *Org) Rescue(name, user, phrase string, flags ...string) *Node {
+	w := o.Admin.world
+	w.t.Helper()
+	n := w.Node(name)
+	w.check(n.Rescue(o.Hubs[len(o.Hubs)-1].Addr, user, phrase, o.Admin.Machine, flags...))
+	return n
+}
+
 // GiveSerial restarts a user's device with a serial number, and waits until a hub has that.
 func (o *Org) GiveSerial(device *Node, user, serial string) {
 	device.world.t.Helper()

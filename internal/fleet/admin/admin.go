@@ -29,6 +29,7 @@ type Config struct {
 type Admin struct {
 	Evictor    *Evictor
 	Phrases    *Phrases
+	Rescues    *Rescues
 	Staff      *Staff
 	Fleet      *Fleet
 	Feed       *Feed
@@ -90,7 +91,7 @@ func Open(cfg Config) (*Admin, error) {
 	lists := &hubLists{self: self, list: list}
 	pool := newHubPool(self, lists, cfg.Network)
 	b := base{self, lists, pool, newLibrary(pool)}
-	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
+	a := &Admin{base: b, Evictor: &Evictor{b}, Phrases: &Phrases{b}, Rescues: &Rescues{b}, Locking: &Locking{b}, Colleagues: &Colleagues{b}}
 	a.Fleet = &Fleet{b, a.Evictor, a.Locking}
 	a.Feed = newFeed(b, cfg.Home)
 	a.Staff = &Staff{base: b, evictor: a.Evictor}

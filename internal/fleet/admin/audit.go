@@ -21,7 +21,9 @@ const (
 	auditDomain = "lockbox audit\x00"
 	// auditFormat is that of new reports. Format 1 has only the evictions, and
 	// calls one complete when no member is left to wait for.
-	auditFormat = 6
+	auditFormat = 7
+	// rescuesFormat is the first with rows for the policy on standbys, and for rescues.
+	rescuesFormat = 7
 	// answersFormat is the first with rows for the requests for a second admin, and their answers.
 	answersFormat = 6
 	// policiesFormat is the first with rows for the depots' size, the fleet policy and rotations.
@@ -46,7 +48,7 @@ const (
 	rowJoin      = "join"      // a device founded or joined a circle
 	rowLeave     = "leave"
 	rowPhrase    = "phrase"  // the owner phrase was replaced
-	rowRequest   = "request" // a device asks for that, and no admin has approved
+	rowRequest   = "request" // a device asks for that, and no admin has approved; or a machine's rescue was approved
 	rowEnrolment = "enrolment"
 	rowEnding    = "ending" // of enrolments
 	rowAdmin     = "admin"

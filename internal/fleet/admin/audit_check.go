@@ -242,7 +242,11 @@ func (c *checker) checkCircle(said *[sectionCount]passage, witnesses *testimony)
 		return name, err
 	}
 	var proven sectionRows
-	if proven.addCircle(c.format, d); witnesses != nil {
+	proven.addCircle(c.format, d)
+	if c.format >= rescuesFormat {
+		proven.addApprovals(d, approvalsIn(said[inChanges].rows, d.Log.ID(), c.root))
+	}
+	if witnesses != nil {
 		heard := *witnesses
 		heard.accounts = map[share.Home][]share.Signed[share.Account]{}
 		for _, row := range said[inLocks].rows {
@@ -250,7 +254,7 @@ func (c *checker) checkCircle(said *[sectionCount]passage, witnesses *testimony)
 				heard.add(decode(row.Evidence))
 			}
 		}
-		for _, bare := range bareLockRows(d) {
+		for _, bare := range bareLockRows(c.format, d) {
 			proven[inLocks] = append(proven[inLocks], heard.lockRows(c.format, bare)...)
 		}
 	}
@@ -292,7 +296,7 @@ func rebuild(root org.Key, said *[sectionCount]passage) (*dossier.Dossier, error
 		u.Records = append(u.Records, decode(row.Evidence))
 	}
 	for _, row := range said[inChanges].rows {
-		if row.Kind == rowRequest {
+		if row.Kind == rowRequest && row.State != rescueApproved {
 			u.Requests = append(u.Requests, decode(row.Evidence))
 		}
 	}

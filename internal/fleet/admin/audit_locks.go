@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/event"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
@@ -24,13 +25,15 @@ const (
 	rowAccount = "account" // one hub's signed account of it, as evidence
 )
 
-// policyRow describes a notice of kind Ruled, Sized, Bounded or Released, or a rotation.
+// policyRow describes a notice of kind Ruled, Sized, Bounded, Rescuing or Released, or a rotation.
 func policyRow(n *org.Notice) Row {
 	row := Row{Kind: rowPolicy, By: "the root key", Time: stamp(n.Time), State: "unlock " + org.UnlockLocal}
 	if n.Kind == org.Released {
 		row.Kind, row.User, row.DeviceID, row.State = rowRelease, n.User, n.Keys[0].String(), "may unlock once"
 	} else if n.Kind == org.Sized {
 		row.State = fmt.Sprint("depot size ", n.DepotSize)
+	} else if n.Kind == org.Rescuing {
+		row.State = event.RescuePolicy(n)
 	} else if n.Rotates() {
 		row.State, row.MemberID = "root key rotated", n.List.CurrentRoot().String()
 	} else if n.Kind == org.Bounded {
@@ -42,9 +45,9 @@ func policyRow(n *org.Notice) Row {
 }
 
 // bareLockRows name a circle's evicted devices, by id, and say nothing of them yet.
-func bareLockRows(d *dossier.Dossier) (rows []Row) {
+func bareLockRows(format int, d *dossier.Dossier) (rows []Row) {
 	for _, device := range d.Log.Devices() {
-		if device.State == circle.Evicted {
+		if device.State == circle.Evicted && (!device.Standby || format < rescuesFormat) {
 			rows = append(rows, deviceRow(rowLock, d, device.ID, 0))
 		}
 	}

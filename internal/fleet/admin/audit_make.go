@@ -76,6 +76,7 @@ func (fl *Fleet) SpoolAudit(ctx context.Context, since time.Time, dir string) (*
 type auditor struct {
 	*Fleet
 	since    int64
+	format   int
 	list     *org.HubList
 	locks    bool // there has been an unlock policy
 	unheard  *Partial
@@ -121,7 +122,10 @@ func (a *auditor) listCircles(ctx context.Context) (circles []*heldCircle, err e
 	if absent(a.lists.Hubs(), a.hubs) == nil && a.unheard != nil && a.unheard.Forgotten.IsZero() { // A hub has come back.
 		a.unheard = a.logs.askUnheard(ctx, nil)
 	}
-	a.list, a.locks = a.lists.Hubs(), a.locking.HasPolicy()
+	a.list, a.locks, a.format = a.lists.Hubs(), a.locking.HasPolicy(), auditFormat
+	if a.self.register.Rescuing() == nil { // 0.3.1 can then check it.
+		a.format = rescuesFormat - 1
+	}
 	return slices.SortedFunc(maps.Values(listed), func(x, y *heldCircle) int { return compareNamed(x.Named, y.Named) }), err
 }
 
@@ -204,11 +208,12 @@ func (a *auditor) fetch(ctx context.Context, batch []*heldCircle) (dossiers []*d
 
 func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows sectionRows) {
 	dossiers := a.fetch(ctx, batch)
-	heard := a.hear(ctx, dossiers)
+	heard, rescues := a.hear(ctx, dossiers), a.hearRescues(ctx, dossiers)
 	for _, d := range dossiers {
-		rows.addCircle(auditFormat, d)
+		rows.addCircle(a.format, d)
+		rows.addApprovals(d, rescues.approvals(d.Log.ID(), a.list.Root))
 		if a.locks {
-			for _, row := range bareLockRows(d) {
+			for _, row := range bareLockRows(a.format, d) {
 				rows[inLocks] = append(append(rows[inLocks], row), heard.accountRows(row)...)
 			}
 		}
@@ -220,23 +225,14 @@ func (a *auditor) describe(ctx context.Context, batch []*heldCircle) (rows secti
 func (a *auditor) hear(ctx context.Context, dossiers []*dossier.Dossier) *testimony {
 	var homes []share.Home
 	for _, d := range dossiers {
-		for _, row := range bareLockRows(d) {
+		for _, row := range bareLockRows(a.format, d) {
 			homes = append(homes, row.home())
 		}
 	}
 	if !a.locks || len(homes) == 0 {
 		return &testimony{}
 	}
-	hubs, _ := a.working(nil)
-	replies, failures := round(ctx, a.pool.present(absent(a.list, hubs)), everyHub, fullQuorum, listAccounts(homes))
-	failed := map[*wire.Caller]error{}
-	for _, h := range hubs {
-		if !slices.ContainsFunc(replies, func(r reply[wire.Shares]) bool { return r.addr == h.addr }) {
-			failed[h.caller] = cmp.Or(cmp.Or(failures...), errReconnected)
-		}
-	}
-	_, _ = a.working(failed)
-	return testimonyOf(a.list, replies)
+	return testimonyOf(a.list, askWorking(ctx, a, listAccounts(homes)))
 }
 
 // finish adds all that depends on which hubs have lasted, and signs.
@@ -251,14 +247,14 @@ func (a *auditor) finish() *Partial {
 		partial = partial.withUnheard(a.list, u.Forgotten, u.Unheard)
 		forgotten = stamp(u.Forgotten.Unix())
 	}
-	a.out[inHead].add(headRows(a.self.cert, auditFormat, stamp(now), without, forgotten, stamp(a.since))...)
+	a.out[inHead].add(headRows(a.self.cert, a.format, stamp(now), without, forgotten, stamp(a.since))...)
 	var notices []*org.Notice
 	for _, n := range a.self.register.Arrivals(nil) {
 		if old := n.Time > 0 && max(n.Time, n.Heard) < a.since; !old || n.Kind != org.Enrolled && n.Kind != org.Ended && n.Kind != org.Offboarded {
 			notices = append(notices, n.Notice)
 		}
 	}
-	for row := range noticeRows(auditFormat, notices) {
+	for row := range noticeRows(a.format, notices) {
 		a.out[sectionOf[row.Kind]].add(row)
 	}
 	if a.locks {
@@ -272,7 +268,7 @@ func (a *auditor) finish() *Partial {
 			for _, row := range accounts.take(func(row Row) bool { return row.Kind == rowAccount }).rows {
 				heard.accounts[lock.home()] = append(heard.accounts[lock.home()], decode(row.Evidence)) // describe has checked it.
 			}
-			a.out[inLocks].add(heard.lockRows(auditFormat, lock)...)
+			a.out[inLocks].add(heard.lockRows(a.format, lock)...)
 		}
 	}
 	a.out[inSignature].add(Row{Kind: rowSignature, Evidence: encode(ed25519.Sign(a.self.key, auditMessage(a.out)))})

@@ -31,7 +31,7 @@ func (s *sectionRows) addCircle(format int, d *dossier.Dossier) {
 		if r.Kind == circle.Evict {
 			s[inEvictions] = append(s[inEvictions], evictionRows(format, d, r)...)
 		} else {
-			changes = append(changes, changeRow(d, r))
+			changes = append(changes, changeRow(format, d, r))
 		}
 	}
 	for _, request := range d.Requests {
@@ -50,13 +50,18 @@ func deviceRow(kind string, d *dossier.Dossier, id circle.DeviceID, unix int64) 
 }
 
 // changeRow describes a record that is no eviction.
-func changeRow(d *dossier.Dossier, r *circle.Record) Row {
+func changeRow(format int, d *dossier.Dossier, r *circle.Record) Row {
 	row := deviceRow(rowJoin, d, r.Subject, r.Time)
 	switch r.Kind {
 	case circle.Found:
 		row.By, row.State, row.MemberID = "enrolment by admin "+r.Cert.Issuer.Name, "founded", r.Cert.Key.String()
 	case circle.Join:
 		row.By, row.State, row.MemberID = signer(d.Log, r), "joined", r.Member.String()
+		if sponsor, _ := d.Log.Device(r.Member); format >= rescuesFormat && r.ForStandby() {
+			row.State, row.Time = "standby", stamp(r.Date().Unix())
+		} else if format >= rescuesFormat && sponsor.Standby {
+			row.State = "rescued"
+		}
 	case circle.Phrase:
 		row = deviceRow(rowPhrase, d, r.Member, r.Time)
 		if row.By, row.State = signer(d.Log, r), "replaced"; r.Cert != nil {
@@ -148,7 +153,8 @@ func requestRowsOf(n *org.Notice, requests map[org.NoticeID]*org.Notice) (rows [
 
 func rowsOfNotice(format int, n *org.Notice, revoked map[org.Key]bool) []Row {
 	rows := []Row{noticeRow(n)}
-	if n.Kind == org.Ruled || n.Kind == org.Released || format >= policiesFormat && (n.Kind == org.Sized || n.Kind == org.Bounded || n.Rotates()) {
+	if n.Kind == org.Ruled || n.Kind == org.Released || format >= policiesFormat && (n.Kind == org.Sized || n.Kind == org.Bounded || n.Rotates()) ||
+		format >= rescuesFormat && n.Kind == org.Rescuing {
 		rows = append(rows, policyRow(n))
 	}
 	if n.Admin == nil {

@@ -68,7 +68,9 @@ func (ev *Evictor) planRows(ctx context.Context, rows []*Outcome, views []*view,
 		if u, ok := errors.AsType[*unsettled](err); ok {
 			t, o.unsettled, err = u.choice, u, nil
 		}
-		if err == nil && t.rejoined() && asked <= removedAt(t.Log, t.device.ID) {
+		if err == nil && t.device.Standby && asked == 0 {
+			err = errStandby
+		} else if err == nil && t.rejoined() && asked <= removedAt(t.Log, t.device.ID) {
 			err = errRejoined(o.Device)
 		}
 		if err != nil {

@@ -22,6 +22,7 @@ type Device struct {
 	Joined      time.Time `json:"joined,omitzero"` // by its sponsor's clock
 	Sponsor     string    `json:"sponsor,omitempty"`
 	SponsorName string    `json:"sponsor_name,omitempty"`
+	Rescued     bool      `json:"rescued,omitempty"` // its sponsor is a standby
 	Reason      string    `json:"reason,omitempty"`
 	Online      bool      `json:"online"`
 	LastContact time.Time `json:"last_contact,omitzero"`
@@ -105,7 +106,7 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 		}
 		seals := fl.logs.allSeals(ctx, c.partial)
 		for _, one := range c.circles {
-			devices = append(devices, describe(one.Listing, seals)...)
+			devices = append(devices, describe(one.Listing, seals, seemsStandby)...)
 		}
 		return sortedDevices(devices), fl.logs.addUnheard(ctx, c.partial, func() []*wire.Counts { return []*wire.Counts{c.counts(nil)} }).Err()
 	}
@@ -127,11 +128,25 @@ func sortedDevices(devices []Device) []Device {
 	return devices
 }
 
-func (v *view) devices() []Device { return describe(v.Listing(v.online), v.seals) }
+func (v *view) devices() []Device { return describe(v.Listing(v.online), v.seals, v.isStandby) }
 
-func describe(l dossier.Listing, seals *seals) (devices []Device) {
+func (v *view) isStandby(d dossier.Listed) bool {
+	known, _ := v.Log.Device(d.ID)
+	return known.Standby
+}
+
+// seemsStandby is isStandby without the log. It hides no device that is still to be evicted, whatever that is called.
+func seemsStandby(d dossier.Listed) bool {
+	return d.State == circle.Standby || d.State == circle.Evicted && d.Name == circle.StandbyName && d.LastContact == 0
+}
+
+// describe leaves out the standbys.
+func describe(l dossier.Listing, seals *seals, isStandby func(dossier.Listed) bool) (devices []Device) {
 	id := l.Circle.String()
 	for _, d := range l.Devices {
+		if isStandby(d) {
+			continue
+		}
 		device := Device{
 			User: l.User, Circle: id, ID: d.ID.String(), Name: d.Name, State: d.State.String(), Reason: d.Reason,
 			Online: d.Online, LastContact: lastContact(d.Online, d.LastContact), Joined: when(d.Joined), Sealing: seals.of(l.Circle, d.ID, d.State, d.LastContact),
@@ -151,6 +166,7 @@ func describe(l dossier.Listing, seals *seals) (devices []Device) {
 		}
 		if i := slices.IndexFunc(l.Devices, func(s dossier.Listed) bool { return s.ID == d.Sponsor }); i >= 0 {
 			device.Sponsor, device.SponsorName = d.Sponsor.String(), l.Devices[i].Name
+			device.Rescued = isStandby(l.Devices[i])
 		}
 		devices = append(devices, device)
 	}

@@ -43,7 +43,7 @@ func removed(log *circle.Log, eviction circle.RecordID) []circle.Device {
 			wasIn[r.Subject] = false
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(log.Devices()), func(d circle.Device) bool {
+	return slices.DeleteFunc(log.Machines(), func(d circle.Device) bool {
 		return !wasIn[d.ID] || d.State != circle.Evicted && d.State != circle.Left
 	})
 }

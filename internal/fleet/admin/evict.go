@@ -28,10 +28,15 @@ type Preview struct {
 	// Earlier is the id of the target's last eviction, if it has joined again since.
 	Earlier string `json:"earlier_eviction,omitempty"`
 
+	// Suspects go with the target, if the clue says since when it has been lost. MayHaveSuspects says that some time would give any.
+	Suspects        []Suspect `json:"suspects,omitempty"`
+	MayHaveSuspects bool      `json:"-"`
+
 	// Grave are the warnings on which a confirmation rests: all but those of who is in reach, and without their counts.
 	Grave []string `json:"-"`
 
-	home share.Home
+	home  share.Home
+	since time.Time
 }
 
 // An Evictor evicts devices, and follows each eviction to its end.
@@ -46,10 +51,14 @@ func (ev *Evictor) preview(ctx context.Context, c Clue, alsoGoing ...string) (*P
 	t, partial, err := ev.logs.find(ctx, c)
 	if err != nil {
 		return nil, err
+	} else if t.device.Standby {
+		return nil, errStandby
+	} else if c.Since.After(time.Now()) {
+		return nil, fmt.Errorf("%s has yet to come: give the time at which the owner last had the device", spell(c.Since))
 	}
 	ev.logs.addStakes(ctx, partial, t.view)
 	ev.logs.addLoss(t.view)
-	p := t.preview(alsoGoing)
+	p := t.previewSince(c.Since, alsoGoing)
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
 	}
@@ -71,7 +80,7 @@ func (ev *Evictor) Recheck(ctx context.Context, shown *Preview) (err error) {
 			ev.withdraw(ctx, own, nil)
 		}
 	}()
-	now, err := ev.preview(ctx, Clue{User: shown.Target.User, Device: shown.Target.ID}, others...)
+	now, err := ev.preview(ctx, Clue{User: shown.Target.User, Device: shown.Target.ID, Since: shown.since}, others...)
 	if err != nil || now.Target.State == circle.Evicted.String() {
 		return err
 	} else if now.Earlier != shown.Earlier {
@@ -105,6 +114,11 @@ func (t target) preview(alsoGoing []string) *Preview {
 	p := &Preview{Sponsored: []Device{}, Remaining: []Device{}, Warnings: []string{}, home: share.HomeOf(t.Log.ID(), t.device.ID)}
 	warn := func(format string, args ...any) { p.Warnings = append(p.Warnings, fmt.Sprintf(format, args...)) }
 	id := t.device.ID.String()
+	if t.device.Standby { // as in a request for a second admin
+		p.Target = Device{User: t.User(), Circle: t.Log.ID().String(), ID: id, Name: t.device.Name, State: t.device.State.String()}
+		p.Consequences = []string{StandbyLoss}
+		return p
+	}
 	for _, d := range t.devices() {
 		if d.ID == id {
 			p.Target = d
@@ -117,7 +131,8 @@ func (t target) preview(alsoGoing []string) *Preview {
 		}
 	}
 	p.Warnings = append(t.fileWarnings(p.Target, alsoGoing), p.Warnings...)
-	p.Consequences = evictionConsequences(p.Target, t.device.State == circle.Member && len(p.Remaining) == 0)
+	p.Consequences = evictionConsequences(p.Target, t.device.State == circle.Member && len(p.Remaining) == 0, t.staysRescuable(alsoGoing))
+	p.Consequences = append(p.Consequences, t.standbyNotes(alsoGoing)...)
 	switch t.device.State {
 	case circle.Evicted:
 		p.Warnings = []string{"It has been evicted already."}

@@ -171,11 +171,9 @@ func (fl *Fleet) Select(ctx context.Context, rows int, selections ...*Selection)
 		var devices []Device
 		for _, id := range circles[i] {
 			one, before := shown.circles[id], len(devices)
-			for j, d := range describe(one.Listing, seals) {
-				if s.Sieve.Passes(one.Devices[j]) {
-					devices = append(devices, d)
-				}
-			}
+			devices = append(devices, slices.DeleteFunc(describe(one.Listing, seals, seemsStandby), func(d Device) bool {
+				return !slices.ContainsFunc(one.Devices, func(l dossier.Listed) bool { return l.ID.String() == d.ID && s.Sieve.Passes(l) })
+			})...)
 			if passed := sortedDevices(devices[before:]); s.Sieve.ByAge {
 				SortByRisk(passed)
 			}

@@ -43,6 +43,8 @@ type view struct {
 	lostAt      int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
 	left        map[circle.DeviceID]LeftWork // once addLeft has asked
 	leftUnknown bool                         // a hub failed to tell it
+	standbys    *standbys                    // once addStandbys has asked
+	rescuable   bool                         // and then: it has a standby that the policy lets admit a machine
 	memory      func() memory                // for one user's circles
 	alike       []string                     // the hubs that listed just this dossier
 }

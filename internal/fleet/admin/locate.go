@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/hub/dossier"
@@ -31,6 +32,8 @@ type Ambiguous struct {
 // A Clue names a device: by its id or its serial number, with or without its user, or by its user and name.
 type Clue struct {
 	User, Device, Serial string
+	// Since, if set, is when the device was lost. What it has admitted since then goes with it.
+	Since time.Time
 	// Patient waits for slow hubs even if the others know the device, as when no eviction is to follow.
 	Patient bool
 	// Ordered says that the eviction follows with no further question, so that it can go along with others: see lobby.

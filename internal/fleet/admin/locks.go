@@ -184,7 +184,7 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 	}
 	var targets []target
 	for _, v := range views {
-		for _, device := range v.Log.Devices() {
+		for _, device := range v.Log.Machines() {
 			targets = append(targets, target{v, device})
 		}
 	}

@@ -27,12 +27,13 @@ var errStranger = errors.New("nobody of that name has a device or a listed enrol
 // A Leaver is someone to offboard.
 type Leaver struct {
 	User         string     `json:"user"`
-	Devices      []Device   `json:"devices"`           // to be evicted
-	Enrolments   int        `json:"enrolments"`        // listed, and to be ended
-	Pending      int        `json:"pending,omitempty"` // evictions that are signed, and not accepted
-	Signed       bool       `json:"-"`                 // nothing in view is left to sign
-	Already      bool       `json:"already"`           // there is nothing left to do
-	Evictions    []Eviction `json:"evictions"`         // that Offboard made
+	Devices      []Device   `json:"devices"`            // to be evicted
+	Standbys     int        `json:"standbys,omitempty"` // likewise
+	Enrolments   int        `json:"enrolments"`         // listed, and to be ended
+	Pending      int        `json:"pending,omitempty"`  // evictions that are signed, and not accepted
+	Signed       bool       `json:"-"`                  // nothing in view is left to sign
+	Already      bool       `json:"already"`            // there is nothing left to do
+	Evictions    []Eviction `json:"evictions"`          // of devices, that Offboard made
 	Warnings     []string   `json:"warnings"`
 	Consequences []string   `json:"consequences"`
 	Partial      *Partial   `json:"partial,omitempty"`
@@ -40,10 +41,11 @@ type Leaver struct {
 	NeedsApproval bool   `json:"needs_approval,omitempty"`
 	Earlier       string `json:"earlier_offboarding,omitempty"`
 
-	circles  [][32]byte
-	ended    bool  // an offboarding covers every enrolment
-	shutOut  bool  // and every release
-	released int64 // the date of the latest of those
+	circles    [][32]byte
+	unaccepted bool  // some eviction that Offboard made is pending, be it a standby's
+	ended      bool  // an offboarding covers every enrolment
+	shutOut    bool  // and every release
+	released   int64 // the date of the latest of those
 }
 
 // Grave returns the warnings on which a confirmation rests.
@@ -138,6 +140,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)
 		for _, d := range v.Log.Devices() {
+			if d.Standby && d.State != circle.Evicted {
+				l.Standbys++
+			}
 			l.released = max(l.released, st.self.register.ReleasedAt(d.ID))
 		}
 		for _, e := range st.evictor.evictions(v) {
@@ -153,7 +158,7 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	l.ended = last != nil && !returned && last == endings[len(endings)-1]
 	l.shutOut = l.ended && last.Time >= l.released
 	l.Enrolments = len(slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Ending != nil }))
-	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices) == 0
+	l.Devices, l.Signed = sortedDevices(l.Devices), l.shutOut && len(l.Devices)+l.Standbys == 0
 	l.Already = l.Signed && l.Pending == 0 && !partial.couldHideACircle()
 	var going []string
 	for _, d := range l.Devices {
@@ -168,7 +173,10 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	if l.ended && !l.shutOut {
 		l.Warnings = append(l.Warnings, "a device has been released since they were offboarded, and this ends that release")
 	}
-	if l.Consequences = offboardingConsequences(l.Devices); elsewhere != nil {
+	if l.Consequences = offboardingConsequences(l.Devices); l.Standbys > 0 {
+		l.Consequences = slices.Insert(l.Consequences, 1, "Their standby is evicted, so they cannot be rescued, and what the hubs keep for that is erased.")
+	}
+	if elsewhere != nil {
 		l.Warnings = append(l.Warnings, elsewhere.Error())
 	}
 	return l, nil
@@ -267,7 +275,7 @@ func (st *Staff) offboardNames(ctx context.Context, leavers []*Leaver) error {
 	}
 	var partial *Partial
 	for _, l := range leavers {
-		if partial = cmp.Or(partial, l.Partial); slices.ContainsFunc(l.Evictions, func(e Eviction) bool { return e.State == Pending }) {
+		if partial = cmp.Or(partial, l.Partial); l.unaccepted {
 			return ErrPending
 		}
 	}
@@ -287,7 +295,8 @@ func (st *Staff) evictEvery(ctx context.Context, l *Leaver, found lookup) error 
 			continue // They may have come back since the preview. If not, the earlier order closes it.
 		}
 		evictions, err := st.evictCircle(ctx, v)
-		if l.Evictions = append(l.Evictions, evictions...); err != nil {
+		l.unaccepted = l.unaccepted || slices.ContainsFunc(evictions, func(e Eviction) bool { return e.State == Pending })
+		if l.Evictions = append(l.Evictions, slices.DeleteFunc(evictions, func(e Eviction) bool { return e.Standby })...); err != nil {
 			return err
 		}
 	}

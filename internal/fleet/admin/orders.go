@@ -35,7 +35,7 @@ func (st *Staff) Enforce(ctx context.Context) (evictions []Eviction, err error) 
 			continue
 		}
 		made, err := st.evictCircle(ctx, v)
-		if evictions = append(evictions, made...); err != nil {
+		if evictions = append(evictions, slices.DeleteFunc(made, func(e Eviction) bool { return e.Standby })...); err != nil {
 			return evictions, err
 		}
 	}

@@ -45,6 +45,7 @@ type Eviction struct {
 	// Removed are the devices that were members at the time, and are no longer.
 	Removed    []Progress `json:"removed,omitempty"`
 	NeverHeard []string   `json:"never_heard,omitempty"` // names of those of them that no hub is known to have told
+	Standby    bool       `json:"standby,omitempty"`     // it is of the circle's standby, and of no device
 	// Sealing is that of the evicted device. Evict sets it, and so does Evictions for one user.
 	Sealing
 	// Evictions sets this, for one user.
@@ -53,6 +54,9 @@ type Eviction struct {
 	// These are Device and By, with more if a device's name is not unique.
 	DeviceLabel string `json:"-"`
 	ByLabel     string `json:"-"`
+
+	// HasAdmitted says that a key which the device has admitted is not evicted.
+	HasAdmitted bool `json:"-"`
 
 	// Evict and Wait set these.
 	Partial  *Partial `json:"partial,omitempty"`
@@ -79,9 +83,10 @@ type Progress struct {
 }
 
 // Evictions lists a user's evictions or, with no user, everyone's, oldest first.
-// The error may be a *Partial.
+// A standby's is among them only while it is open. The error may be a *Partial.
 func (ev *Evictor) Evictions(ctx context.Context, user string) ([]Eviction, error) {
-	return ev.listEvictions(ctx, user, everyHub)
+	evictions, err := ev.listEvictions(ctx, user, everyHub)
+	return slices.DeleteFunc(evictions, func(e Eviction) bool { return e.Standby && !e.Open() }), err
 }
 
 func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Eviction, error) {
@@ -142,9 +147,10 @@ func (v *view) eviction(r *circle.Record) Eviction {
 		ID: r.ID.String(), User: v.User(), Circle: v.Log.ID().String(), Device: subject.Name, DeviceID: r.Subject.String(),
 		By: signer(v.Log, r), Time: when(r.Time), Epoch: v.Log.EpochString(), State: Pending, Hubs: v.holders[r.ID],
 		Seen: len(v.Log.Members()) > 0 || ending(v.Dossier, r.ID) == Complete, Members: []Progress{}, WaitingFor: []string{},
-		Left: v.left[r.Subject],
+		Left: v.left[r.Subject], Standby: subject.Standby,
+		HasAdmitted: slices.ContainsFunc(v.Log.Devices(), func(d circle.Device) bool { return d.Sponsor == r.Subject && d.State != circle.Evicted }),
 	}
-	if subject.State != circle.Member { // Otherwise the seal is that of a later tenure.
+	if subject.State != circle.Member && !subject.Standby { // Otherwise the seal is that of a later tenure.
 		e.Sealing = v.seals.of(v.Log.ID(), r.Subject, subject.State, v.LastContact(r.Subject))
 	}
 	if e.DeviceLabel, e.ByLabel = v.Log.Label(r.Subject), e.By; r.Cert == nil {

@@ -66,7 +66,7 @@ func (fl *Fleet) oldShares(ctx context.Context) (homes int, err error) {
 	}
 	ticketed := map[string]bool{}
 	r.restore(ctx, func(home share.Home, l *lodged) bool {
-		if ticketed[home.Circle.String()+home.Device.String()] = true; policy.Outdates(l.ticket.Policy) {
+		if ticketed[home.Circle.String()+home.Device.String()] = true; !l.ticket.ForStandby() && policy.Outdates(l.ticket.Policy) {
 			homes++
 		}
 		return false

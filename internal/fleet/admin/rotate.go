@@ -115,6 +115,10 @@ func (b base) handOver(d *draft, k *keys) error {
 	if policy != nil {
 		at = max(at, policy.Time+1)
 	}
+	rescuing := b.self.register.Rescuing()
+	if rescuing != nil {
+		at = max(at, rescuing.Time+1)
+	}
 	d.Rotate(k.current(), org.KeyOf(root), at)
 	k.Later, k.Admin = append(k.Later, root), org.NewKey()
 	cert, err := org.CertifyAdmin(k.First, b.self.cert.Name, org.KeyOf(k.Admin))
@@ -131,9 +135,12 @@ func (b base) handOver(d *draft, k *keys) error {
 	if _, err := org.ParseNotice(k.Rotation[0]); err != nil {
 		return fmt.Errorf("the root key has signed %d notices, which is more than a rotation can carry over", len(d.change.Upheld))
 	}
-	if policy != nil { // Devices have no register, and so take only the current key's.
-		again := policy.Statement
-		if again.Time = at; policy.NeedsHub() {
+	for _, rule := range []*org.Notice{policy, rescuing} { // Devices have no register, and so take only the current key's.
+		if rule == nil {
+			continue
+		}
+		again := rule.Statement
+		if again.Time = at; len(again.Escrow) > 0 {
 			again.Escrow = share.EscrowKey(root)
 		}
 		k.Rotation = append(k.Rotation, again.SignAsRoot(list, k.roots()...))

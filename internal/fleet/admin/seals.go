@@ -159,7 +159,7 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*view) {
 	var homes []share.Home
 	for _, v := range views {
-		for _, d := range v.Log.Devices() {
+		for _, d := range v.Log.Machines() {
 			homes = append(homes, share.HomeOf(v.Log.ID(), d.ID))
 		}
 	}

@@ -167,18 +167,32 @@ func (s *SignOns) checkStanding(user string) error {
 
 func (s *SignOns) checkNoMembers(views []*view) error {
 	var names []string
+	rescuable := false
 	for _, v := range views {
 		if s.self.register.CheckEnded(v.Log) == nil {
+			rescuable = rescuable || len(v.Log.Standbys()) > 0
 			for _, member := range v.Log.Members() {
 				names = append(names, member.Name)
 			}
 		}
 	}
-	if names == nil {
+	if rescuable {
+		return s.errRescuable(views[0].User(), names)
+	} else if names == nil {
 		return nil
 	}
 	return fmt.Errorf("%w, with %s: run `lockbox invite` on a member, and `lockbox join` here. "+
 		"If every one of them is lost, ask your helpdesk to evict them, and then sign on again for a new, empty circle", ErrHasCircle, strings.Join(names, ", "))
+}
+
+// errRescuable sends someone whose circle has a standby to a rescue, which keeps their files.
+func (s *SignOns) errRescuable(user string, members []string) error {
+	has := ", with no device left, but"
+	if members != nil {
+		has = ", with " + strings.Join(members, ", ") + ": run `lockbox invite` on a member, and `lockbox join` here. With none of them at hand,"
+	}
+	return fmt.Errorf("%[1]w%[2]s your owner phrase gets it back, as %[4]s, from the hub %[3]s: run `lockbox rescue --org %[3]s --user %[4]s --name NAME`. "+
+		"If the phrase is lost too, ask your helpdesk to evict your devices and your standby, and then sign on again for a new, empty circle", ErrHasCircle, has, s.lists.Hubs().Hubs[0].Addr, user)
 }
 
 // checkReach refuses the answer of too few hubs. Half will do for the only home that serves, since no other can be using the other half.

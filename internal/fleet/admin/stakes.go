@@ -15,6 +15,7 @@ import (
 func (lib *library) addStakes(ctx context.Context, partial *Partial, views ...*view) {
 	lib.addSeals(ctx, partial, views...)
 	lib.addLeft(ctx, partial, views...)
+	lib.addStandbys(ctx, partial, views...)
 }
 
 // stakesOf describes the eviction of one of a view's devices, along with some others.
@@ -31,7 +32,7 @@ func (v *view) stakesOf(d Device, alsoGoing []string) stakes.Eviction {
 	if device.State != circle.Left && d.Deposited != nil {
 		e.Alone.Count, e.Deposited = e.Alone.Count-*d.Deposited, *d.Deposited
 	}
-	for _, author := range v.Log.Devices() {
+	for _, author := range v.Log.Machines() {
 		if v.left[author.ID].Parcels == 0 {
 			continue
 		}
@@ -80,7 +81,7 @@ const recountTime = 5
 // lostHolders names the devices that the target's last count took for members, and that will be none.
 func (t target) lostHolders(alsoGoing []string) (labels []string) {
 	online, contact := slices.Contains(t.online, t.device.ID), t.LastContact(t.device.ID)
-	for _, d := range t.Log.Devices() {
+	for _, d := range t.Log.Machines() {
 		going := d.State == circle.Member && slices.Contains(alsoGoing, d.ID.String())
 		gone := d.State != circle.Member && !online && (d.State == circle.Held || removedAt(t.Log, d.ID)+recountTime > contact || t.missedEvictionOf(d))
 		if d.ID != t.device.ID && t.device.State == circle.Member && (going || gone) {

@@ -59,7 +59,9 @@ func matches(views []*view, nameOrID string) (found []target) {
 	want := dossier.Fold(nameOrID)
 	for _, v := range views {
 		for _, d := range v.Log.Devices() {
-			if d.ID.String() == want {
+			if d.Standby && d.ID.String() != want { // Only a request, or a refusal, has its whole id.
+				continue
+			} else if d.ID.String() == want {
 				found = slices.DeleteFunc(found, func(t target) bool { return t.device.ID != d.ID })
 			} else if dossier.Fold(d.Name) != want && !(target{v, d}).hasID(want) ||
 				len(found) > 0 && found[0].device.ID.String() == want {
@@ -163,5 +165,5 @@ func (lib *library) allInTouch(t target, partial *Partial) bool {
 		}
 		return d.ID != t.device.ID && removedAt(t.Log, d.ID) >= out
 	}
-	return len(members) > 0 && !slices.ContainsFunc(t.Log.Devices(), silent) && len(lib.spareEnrolments(t.User(), []*view{t.view})) == 0 && !partial.couldHideACircle()
+	return len(members) > 0 && !slices.ContainsFunc(t.Log.Machines(), silent) && len(lib.spareEnrolments(t.User(), []*view{t.view})) == 0 && !partial.couldHideACircle()
 }

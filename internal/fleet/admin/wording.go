@@ -104,8 +104,13 @@ func (s Sealing) remnants() []string {
 }
 
 // evictionConsequences lists what follows from evicting a device, which may be the last member.
-func evictionConsequences(d Device, last bool) []string {
-	if last {
+func evictionConsequences(d Device, last, rescuable bool) []string {
+	if last && rescuable {
+		return slices.Concat([]string{"No member is left, but the circle stays: its owner can run `lockbox rescue` on a new machine, with their owner phrase and your approval."}, d.fate(), []string{
+			"A rescue brings back only the files that the hubs keep for it. Any others come back only from a backup.",
+			"You cannot undo this.",
+		})
+	} else if last {
 		return slices.Concat([]string{"The circle ends. No member is left to confirm the eviction, or to invite a replacement."}, d.fate(), []string{
 			"No hub has a copy of the files. If the device is gone, they come back only from a backup or from a device that was removed earlier.",
 			"You cannot undo this. Once it opens, `lockbox init --new-circle` starts a new circle with its files.",

@@ -84,6 +84,7 @@ func TestEveryRouteIsAsDescribed(t *testing.T) {
 		w.call("admin", "POST "+request+"/approve").is(200, `"by":"admin admin"`)
 		w.call("admin", "POST "+request+"/approve").is(200)
 		w.has(2, 2)
+		w.rescue()
 		w.Pass(time.Minute)
 		w.call("auditor", "GET /v1/events?limit=500").is(200, "helpdesk", "user.quota")
 		w.call("auditor", "GET /v1/metrics").is(200, "lockbox_")

@@ -76,7 +76,7 @@ func (c *call) identify(ordered bool) (*admin.Admin, *admin.Preview, error) {
 	if err = cmp.Or(bad, err); err != nil {
 		return nil, nil, err
 	} else if c.attempt != nil && c.attempt.Aim != nil {
-		clue = admin.Clue{User: c.attempt.Aim.User, Device: c.attempt.Aim.Device}
+		clue = admin.Clue{User: c.attempt.Aim.User, Device: c.attempt.Aim.Device, Since: clue.Since}
 	}
 	clue.Ordered = ordered
 	preview, err := a.Evictor.Identify(c.ctx, clue)
@@ -115,9 +115,20 @@ func (c *call) evict() (*result, error) {
 	defer c.bySubject.wait(dossier.Fold(d.User))()
 	e, err := a.Evictor.Evict(c.ctx, d.User, d.ID)
 	res := result{Message: fmt.Sprintf("%s's %s is evicted.", d.User, d.Name), Evictions: []admin.Eviction{e}, Warnings: p.Warnings, Partial: e.Partial}
-	switch {
-	case err != nil:
+	if err != nil {
 		res.Evictions = nil
+		return res.given(err)
+	}
+	also, err := a.Evictor.EvictSuspects(c.ctx, p)
+	if res.Evictions = append(res.Evictions, also...); len(also) > 0 {
+		res.Warnings = append(res.Warnings, admin.PhraseKnown)
+	}
+	switch _, isHeld := errors.AsType[*admin.Held](err); {
+	case isHeld:
+		res.Warnings = append(res.Warnings, d.Name+" itself is evicted. Only what it has admitted since then is held.")
+	case err != nil && !admin.IsWaiting(err):
+		res.Outcome, res.Message = incomplete, res.Message+" What it has admitted since then is NOT: "+text.OfError(err)
+		return &res, nil
 	case e.State == admin.Pending:
 		err = admin.ErrPending
 	case p.Doubtful && out:

@@ -20,7 +20,7 @@ func listOf[T any](items []T, err error) (any, error) {
 }
 
 func (c *call) clue() (admin.Clue, error) {
-	clue := admin.Clue{User: c.in["user"], Device: c.in["device"], Serial: c.in["serial"]}
+	clue := admin.Clue{User: c.in["user"], Device: c.in["device"], Serial: c.in["serial"], Since: c.in.time("since")}
 	if err := clue.Check(); err != nil {
 		return clue, badRequest("%v", err)
 	}

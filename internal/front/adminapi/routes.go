@@ -15,6 +15,7 @@ func routes() []route {
 		serial = param{name: "serial", about: "The machine's serial number, in place of device."}
 		limit  = param{name: "limit", about: "The most to list.", min: 1, max: 1000, usual: "100"}
 		clue   = []param{user, device, serial}
+		loss   = []param{user, device, serial, {name: "since", about: "When the device was lost. What it has admitted since then is evicted too, be it a standby.", isTime: true}}
 	)
 	return []route{{
 		id: "getToken", method: get, path: "/v1/token", need: Auditor, read: (*call).token, answer: Token{},
@@ -61,10 +62,10 @@ func routes() []route {
 		about: "List a user's evictions or, with no user, all that are open. The state is pending, accepted, complete or no-members.", params: []param{user},
 	}, {
 		id: "previewEviction", method: get, path: "/v1/evictions/preview", need: Helpdesk, read: (*call).previewEviction, answer: admin.Preview{},
-		about: "Say what evicting a device would do.", params: clue,
+		about: "Say what evicting a device would do.", params: loss,
 	}, {
 		id: "evict", method: post, path: "/v1/evictions", need: Helpdesk, act: (*call).evict,
-		about: "Evict a device. Past the token's hourly limit, it is held for a second admin.", params: clue,
+		about: "Evict a device. Past the token's hourly limit, it is held for a second admin.", params: loss,
 	}, {
 		id: "previewOffboarding", method: get, path: "/v1/offboardings/preview", need: Helpdesk, read: (*call).previewOffboarding, answer: admin.Leaver{},
 		about: "Say what offboarding a user would do.", params: []param{user.needed()},
@@ -75,6 +76,20 @@ func routes() []route {
 		id: "approvePhrase", method: post, path: "/v1/phrase-approvals", need: Admin, act: (*call).approvePhrase,
 		about:  "Co-sign a request for a new owner phrase. Make sure who is asking, since a thief can ask too.",
 		params: []param{user.needed(), {name: "code", about: "The eight digits that their device showed.", required: true}, device},
+	}, {
+		id: "listStandbys", method: get, path: "/v1/standbys", need: Auditor, read: (*call).standbys, answer: list[admin.Readiness]{},
+		about: "Say whether a user could be rescued or, with no user, list the circles that could not.", params: []param{user},
+	}, {
+		id: "evictStandbys", method: post, path: "/v1/standby-evictions", need: Helpdesk, act: (*call).evictStandby,
+		about:  "Evict a standby. Its user then cannot be rescued, and with no device left loses all that the hubs keep for them.",
+		params: []param{user.needed(), {name: "standby", about: "Its whole id, from /v1/standbys.", required: true}},
+	}, {
+		id: "listRescues", method: get, path: "/v1/rescues", need: Helpdesk, read: (*call).rescues, answer: list[admin.Machine]{},
+		about: "List a user's machines that wait for a rescue. Their codes are left out: the caller reads one out.", params: []param{user.needed()},
+	}, {
+		id: "approveRescue", method: post, path: "/v1/rescue-approvals", need: Helpdesk, act: (*call).approveRescue,
+		about:  "Let a waiting machine into its user's circle. Make sure who is asking, since a thief who has their phrase can ask too.",
+		params: []param{user.needed(), {name: "code", about: "The eight digits that the machine shows.", required: true}},
 	}, {
 		id: "listQuotas", method: get, path: "/v1/quotas", need: Auditor, read: (*call).quotas, answer: list[admin.Quota]{},
 		about: "Show how much each circle of a user may hold in the depots or, with no user, list the quotas that admins have given.", params: []param{user},

@@ -69,6 +69,9 @@ type Status struct {
 	// UndosWaiting has, by the id of each device whose undo waits for an approval, the time from which that is.
 	UndosWaiting map[string]time.Time `json:"undos_waiting,omitempty"`
 
+	// Rescue is left out if the circle is in no organisation.
+	Rescue *Rescue `json:"rescue,omitempty"`
+
 	// PhraseRequests are the ids of the members that are asking an admin for a new owner phrase.
 	PhraseRequests []string `json:"phrase_requests,omitempty"`
 	// Unlock is what this home needs in order to unlock: "local" or "hub". A locked device does not say.
@@ -163,12 +166,19 @@ type MembershipChange struct {
 	Alone   bool   `json:"alone,omitempty"`
 	// Already says that the device was evicted before, and that nothing was signed.
 	Already bool `json:"already,omitempty"`
+	// Also has the keys that were evicted along with a lost device. PhraseKnown says that they were admitted with today's phrase.
+	Also        []Device `json:"also,omitempty"`
+	PhraseKnown bool     `json:"phrase_known,omitempty"`
+	// NoStandby says why a new phrase has left the circle without a standby.
+	NoStandby string `json:"no_standby,omitempty"`
 }
 
 // ownerRequest is the body of a call that needs the owner phrase.
 type ownerRequest struct {
 	Phrase string `json:"phrase"`
 	Device string `json:"device,omitempty"`
+	// Since is when that device was lost. What it has admitted since then is evicted too.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // phraseRequest is the body of a call that replaces the owner phrase, or takes a step towards that.

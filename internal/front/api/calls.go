@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Status returns the device's status.
@@ -43,11 +44,16 @@ func (c *Client) PlanEviction(ctx context.Context, device string) (EvictionPlan,
 
 // Evict removes a device from the circle.
 func (c *Client) Evict(ctx context.Context, device, phrase string) (MembershipChange, error) {
+	return c.EvictLost(ctx, device, time.Time{}, phrase)
+}
+
+// EvictLost is Evict, and with a time also evicts each key that the device has admitted since.
+func (c *Client) EvictLost(ctx context.Context, device string, since time.Time, phrase string) (MembershipChange, error) {
 	phrase, _, err := c.sealPhrase(ctx, phrase)
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	return post[MembershipChange](ctx, c, "evict", ownerRequest{Phrase: phrase, Device: device})
+	return post[MembershipChange](ctx, c, "evict", ownerRequest{Phrase: phrase, Device: device, Since: since})
 }
 
 // WaitRewrapped returns when every online member has rewrapped.

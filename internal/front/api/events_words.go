@@ -35,6 +35,9 @@ func EventOf(d *device.Device, e news.Event) Event {
 		if e.Device == d.ID() {
 			out.Title, out.Advice = "This device was removed from its circle", "It no longer syncs. If that is a mistake, open Lockbox and choose “Join again”."
 		}
+	case news.Rescue:
+		out.Title, out.Command = who+" has come in by a rescue", "lockbox devices"
+		out.Advice = "If that was not you, someone has your owner phrase: remove that device, and call your helpdesk."
 	case news.MassChange:
 		out.Undone = d.Events().Undone(e)
 		out.Title = cmp.Or(who, "Another device") + " changed or deleted " + text.Count(e.Count, "file") + " at once"

@@ -82,6 +82,9 @@ func (s Status) Facts(now time.Time) [][]string {
 	} else if s.Depot != "" {
 		rows = append(rows, []string{"Depot", s.Depot})
 	}
+	if s.Rescue != nil {
+		rows = append(rows, []string{"Rescue", s.Rescue.String()})
+	}
 	if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {
 		rows = append(rows, []string{"Unlocking", "needs the hubs"})
 	} else if s.Unlock == org.UnlockHub {

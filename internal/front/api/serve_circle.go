@@ -59,6 +59,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		}
 	}
 	status.judge(now, s.device.Replica().Now())
+	status.addRescue(now)
 	status.notePersonalHub(s.device.PersonalHub())
 	if status.Serving() {
 		status.Notes = append(status.Notes, s.device.Latch().Cautions()...)
@@ -139,7 +140,15 @@ func findDevice(on *device.Device, nameOrID string) (circle.Device, error) {
 }
 
 func describeChange(change device.Change) MembershipChange {
-	return MembershipChange{Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub, Already: change.Already}
+	described := MembershipChange{
+		Epoch: change.Epoch, Holders: ids(change.Holders), Hub: change.Hub, Already: change.Already,
+		PhraseKnown: change.PhraseKnown, NoStandby: NoStandby(change.NoStandby),
+	}
+	for _, d := range change.Also {
+		d.State = circle.Evicted
+		described.Also = append(described.Also, describeDevice(d))
+	}
+	return described
 }
 
 func (s *circleServer) startSigner(*http.Request) ([]byte, error) {
@@ -182,7 +191,7 @@ func (s *circleServer) evict(r *http.Request) (MembershipChange, error) {
 	if err != nil {
 		return MembershipChange{}, err
 	}
-	change, err := s.device.Owner().Evict(r.Context(), target.ID, req.Phrase)
+	change, err := s.device.Owner().EvictLost(r.Context(), target.ID, req.Since, req.Phrase)
 	if change.Already { // As in planEviction.
 		_, err = findDevice(s.device, req.Device)
 	}

@@ -64,6 +64,8 @@ var causes = []struct {
 	{replica.ErrDamaged, http.StatusInternalServerError, "damaged", ""},
 	{circle.ErrWrongPhrase, http.StatusForbidden, "wrong-phrase", ""},
 	{circle.ErrMistyped, http.StatusForbidden, "wrong-phrase", ""},
+	{device.ErrNoRescues, http.StatusConflict, "no-rescues", ""},
+	{device.ErrTooOldForStandby, http.StatusConflict, CodeIncomplete, ""},
 	{device.ErrNoProposal, http.StatusPreconditionFailed, "changed", ""},
 	{device.ErrMayBeOld, http.StatusConflict, CodeIncomplete, "upgrade it and let it meet this device, or run `lockbox init --new-circle`, which keeps the files"},
 	{device.ErrUnheard, http.StatusConflict, CodeIncomplete, "bring one in reach, or propose the phrase and confirm it"},

@@ -117,6 +117,9 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/adopt":    answer(circle.adopt).taking(jsonBody),
 		"POST /v1/phrase":   answer(circle.phrase).taking(jsonBody),
 
+		"POST /v1/standby":      answer(circle.standby).taking(jsonBody),
+		"POST /v1/accept-empty": answer(circle.acceptEmpty).taking(),
+
 		"POST /v1/transfers": answer(circle.changeTransfers).taking(jsonBody),
 
 		"GET /v1/files/{path...}":   handler(reads.getFile).taking("version"),

@@ -33,14 +33,15 @@ type adminCmd struct {
 	Evict         adminEvictCmd     `cmd:"" help:"Evict a lost device, or a list of them."`
 	Evictions     adminEvictionsCmd `cmd:"" help:"Show each eviction's progress."`
 	ApprovePhrase adminApproveCmd   `cmd:"" help:"Co-sign a user's request for a new owner phrase."`
+	ApproveRescue adminRescueCmd    `cmd:"" help:"Let a user's new machine into their circle, with no other device on."`
 	Status        adminStatusCmd    `cmd:"" help:"Show the fleet at a glance."`
 	Console       adminConsoleCmd   `cmd:"" help:"Serve the helpdesk's web page."`
 
-	Policy        adminPolicyCmd        `cmd:"" help:"Show or set what devices need in order to unlock, and the size of the depots."`
+	Policy        adminPolicyCmd        `cmd:"" help:"Show or set what devices need in order to unlock, the size of the depots, and whether users can be rescued."`
 	Quota         adminQuotaCmd         `cmd:"" help:"Show or set one user's larger quota at the depots."`
 	Locks         adminLocksCmd         `cmd:"" help:"Say whether a user's devices have been unlocked since one was lost."`
 	Release       adminReleaseCmd       `cmd:"" help:"Let a device that was evicted by mistake unlock once."`
-	RestoreShares adminRestoreSharesCmd `cmd:"" help:"Give the hubs the unlock shares that they lack."`
+	RestoreShares adminRestoreSharesCmd `cmd:"" help:"Give the hubs the shares that they lack, of devices and of standbys."`
 
 	Approvals adminApprovalsCmd `cmd:"" help:"List the evictions and offboardings that wait for a second admin."`
 	Approve   adminSecondCmd    `cmd:"" help:"Carry out a colleague's request."`

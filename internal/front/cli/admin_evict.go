@@ -18,13 +18,26 @@ type adminEvictCmd struct {
 	Device  string        `arg:"" optional:"" help:"The device's name, or its id."`
 	Serial  string        `placeholder:"NUMBER" help:"Evict the device that has reported this serial number."`
 	From    string        `placeholder:"CSV" help:"Evict every row of this file, by its 'user' and 'device' columns."`
+	Since   string        `placeholder:"TIME" help:"When it was lost, such as 3h or '2027-01-05 14:30'. What it has admitted since then is evicted too, be it a standby."`
+	Standby bool          `help:"Evict the user's standby, in place of a device. They then cannot be rescued."`
 	Yes     bool          `help:"Do not ask for confirmation."`
 	DryRun  bool          `help:"Say what would happen, and sign nothing."`
 	Wait    bool          `help:"Return when every online member has rewrapped."`
 	Timeout time.Duration `default:"10m" help:"How long --wait waits."`
+
+	since time.Time
 }
 
-func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
+func (c *adminEvictCmd) Run(ctx context.Context, e *env) (err error) {
+	if c.Standby && (c.User == "" || c.Device+c.Serial+c.From+c.Since != "" || c.Wait) {
+		return usageError(errors.New("--standby takes a user, and no device, list, time or wait"))
+	} else if c.Standby {
+		return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error { return c.evictStandbys(ctx, e, a) })
+	} else if c.Since != "" && c.From != "" {
+		return usageError(errors.New("--since is for one device, and not for a list"))
+	} else if c.since, err = lostAt(c.Since); err != nil {
+		return err
+	}
 	if c.Device == "" && c.Serial == "" && admin.IsID(c.User) {
 		c.User, c.Device = "", c.User
 	}
@@ -42,7 +55,7 @@ func (c *adminEvictCmd) Run(ctx context.Context, e *env) error {
 }
 
 func (c *adminEvictCmd) clue() admin.Clue {
-	return admin.Clue{User: c.User, Device: c.Device, Serial: c.Serial, Patient: c.DryRun}
+	return admin.Clue{User: c.User, Device: c.Device, Serial: c.Serial, Since: c.since, Patient: c.DryRun}
 }
 
 func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) error {
@@ -74,8 +87,23 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 		return err
 	}
 	eviction.Doubtful = eviction.Doubtful || preview.Doubtful
+	also, alsoErr := a.Evictor.EvictSuspects(ctx, preview)
+	if alsoErr != nil && !admin.IsWaiting(alsoErr) {
+		alsoErr = fmt.Errorf("%s is evicted, but NOT all that it has admitted since that time: %w", d.Name, alsoErr)
+	}
 	waitErr := c.settle(ctx, a, []*admin.Eviction{&eviction})
-	return errors.Join(waitErr, e.result(eviction, func() {
+	return errors.Join(cmp.Or(alsoErr, waitErr), e.result(struct {
+		admin.Eviction
+		Also []admin.Eviction `json:"also,omitempty"`
+	}{eviction, also}, func() {
+		defer func() {
+			for _, other := range also {
+				e.printf("Also evicted: %s.", other.DeviceLabel)
+			}
+			if len(also) > 0 {
+				e.printf("%s", admin.PhraseKnown)
+			}
+		}()
 		switch {
 		case eviction.Doubtful:
 			e.printf("The hubs in reach know %s as %s already. If another device has that name now, it has NOT been evicted.", about, d.State)

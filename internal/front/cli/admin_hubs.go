@@ -148,8 +148,8 @@ func relist(ctx context.Context, e *env, remove, add []string, change func(*admi
 			if a.Locking.HasPolicy() && len(add) > 0 && len(add)+len(unheard) > 1 {
 				e.printf("Do so now: while two listed hubs are not running, some devices cannot unlock.")
 			}
-			if a.Locking.HasPolicy() && len(remove)+len(add)+len(unheard) > 0 {
-				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices that they lack.")
+			if a.Locking.HasShares() && len(remove)+len(add)+len(unheard) > 0 {
+				e.printf("Once the listed hubs are up, run `lockbox admin restore-shares`, which gives them the shares of sleeping devices and of standbys that they lack.")
 			}
 			for _, addr := range remove {
 				if slices.Contains(add, addr) {

@@ -18,6 +18,9 @@ type adminPolicyCmd struct {
 	DepotSize  *byteSize  `placeholder:"SIZE" help:"How much each circle may leave at the hubs for members that are asleep. 0 turns that off. At first it is 10GB."`
 	MinVersion *string    `placeholder:"VERSION" help:"The least version of Lockbox that may enter a circle or be unlocked by the hubs, or none."`
 	MaxOffline *allowance `placeholder:"DURATION" help:"The longest offline allowance, such as 36h or 14d. 0 allows none. At first it is 90d."`
+
+	Standby     *string   `enum:"on,off" placeholder:"on|off" help:"Whether a user with no device at hand can be rescued. A new organisation has it on."`
+	StandbySize *byteSize `placeholder:"SIZE" help:"How much of each circle's names and recent files the hubs keep for that. At first it is 1GB."`
 }
 
 type policy struct {
@@ -25,6 +28,7 @@ type policy struct {
 	DepotSize  int64   `json:"depot_size"`
 	MinVersion string  `json:"min_version,omitempty"`
 	MaxOffline float64 `json:"max_offline_seconds"`
+	admin.RescuePolicy
 }
 
 func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
@@ -39,7 +43,7 @@ func (c *adminPolicyCmd) Run(ctx context.Context, e *env) error {
 		err := c.apply(ctx, a)
 		return answered(err, func() error {
 			bounds := a.Operator.KnownBounds()
-			p := policy{MinVersion: bounds.MinVersion, MaxOffline: bounds.MaxOffline.Seconds()}
+			p := policy{MinVersion: bounds.MinVersion, MaxOffline: bounds.MaxOffline.Seconds(), RescuePolicy: a.Operator.KnownRescuePolicy()}
 			p.Unlock, p.DepotSize = a.Operator.KnownPolicy()
 			return e.result(p, func() {
 				c.show(e, p)
@@ -61,12 +65,25 @@ func (c *adminPolicyCmd) change(b org.Bounds) org.Bounds {
 	return b
 }
 
+func (c *adminPolicyCmd) changeRescues(p admin.RescuePolicy) admin.RescuePolicy {
+	if c.Standby != nil {
+		p.On = *c.Standby == "on"
+	}
+	if c.StandbySize != nil {
+		p.Size = int64(*c.StandbySize)
+	}
+	return p
+}
+
 // apply sets what is to be set, and in any case hears the hubs. The error may be a *admin.Partial.
 func (c *adminPolicyCmd) apply(ctx context.Context, a *admin.Admin) (err error) {
 	if c.MinVersion != nil || c.MaxOffline != nil { // First, since older hubs get it refused.
 		err = a.Operator.SetBounds(ctx, c.change)
 	} else if c.Unlock == nil && c.DepotSize == nil {
 		_, err = a.Locking.Policy(ctx)
+	}
+	if _, failure := admin.SplitPartial(err); failure == nil && (c.Standby != nil || c.StandbySize != nil) {
+		err = cmp.Or(a.Operator.SetRescuePolicy(ctx, c.changeRescues), err)
 	}
 	if _, failure := admin.SplitPartial(err); failure == nil && c.Unlock != nil {
 		err = cmp.Or(a.Locking.SetPolicy(ctx, *c.Unlock), err)
@@ -93,5 +110,13 @@ func (c *adminPolicyCmd) show(e *env, p policy) {
 		e.printf("The depots take no deposits. What they hold can still be collected.")
 	} else {
 		e.printf("Each circle may hold %s in the depots.", text.Bytes(p.DepotSize))
+	}
+	if !p.On {
+		e.printf("Standbys are off, so nobody can be rescued.")
+		return
+	}
+	e.printf("Standbys are on, with %s each: a user with no device at hand can be rescued.", text.Bytes(p.Size))
+	if c.Standby != nil {
+		bullets(e.printf, p.Stored())
 	}
 }

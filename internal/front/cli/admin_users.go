@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -32,12 +31,13 @@ func (c *adminUsersCmd) Run(ctx context.Context, e *env) error {
 }
 
 type adminDevicesCmd struct {
-	User     string   `arg:"" optional:"" help:"Only this user's."`
-	NotSeen  *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
-	Unsynced bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
-	AtRisk   bool     `help:"Only members with files that are neither synced nor deposited, the oldest first."`
-	Unsealed bool     `help:"Only members whose files an eviction would not seal."`
-	Outdated bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
+	User      string   `arg:"" optional:"" help:"Only this user's."`
+	NotSeen   *float64 `placeholder:"DAYS" help:"Only members that no hub has heard from for this many days."`
+	Unsynced  bool     `help:"Only members that have reported unsynced files. Ignored files are not counted."`
+	AtRisk    bool     `help:"Only members with files that are neither synced nor deposited, the oldest first."`
+	Unsealed  bool     `help:"Only members whose files an eviction would not seal."`
+	Outdated  bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
+	NoStandby bool     `help:"Only members of circles that could not be rescued, and why."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
@@ -46,10 +46,17 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
 		devices, err := a.Fleet.Devices(ctx, c.User)
+		unready := map[string]string{}
+		if _, failure := admin.SplitPartial(err); c.NoStandby && failure == nil {
+			var more error
+			if unready, more = whyNoRescue(ctx, a, c.User); more != nil {
+				err = more
+			}
+		}
 		bounds := a.Operator.KnownBounds()
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
 			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.HasUnsynced() || c.Unsealed && !d.Exposed() ||
-				c.Outdated && !d.Below(bounds) || c.AtRisk && !d.AtRisk()
+				c.Outdated && !d.Below(bounds) || c.AtRisk && !d.AtRisk() || c.NoStandby && (d.State != "member" || unready[d.Circle] == "")
 		})
 		if c.Unsynced || c.AtRisk {
 			e.notef("%s", admin.Uncounted)
@@ -69,7 +76,9 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 		}
 		return e.listing(devices, err, header, func() (rows [][]string) {
 			for _, d := range devices {
-				if !d.Asked.IsZero() {
+				if c.NoStandby {
+					d.Reason = unready[d.Circle]
+				} else if !d.Asked.IsZero() {
 					d.Reason = "asks for a new phrase"
 				} else if d.TooOld() {
 					d.Reason = "too old to sync"
@@ -127,16 +136,11 @@ type adminApproveCmd struct {
 }
 
 func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
-	if c.Code == "" {
-		c.Code, err = e.ask("The code that the caller reads out: ", func() (string, error) { return bufio.NewReader(e.stdin).ReadString('\n') })
-		if errors.Is(err, errNoTerminal) {
-			return usageError(errors.New("give the code that `lockbox phrase --forgotten` showed the caller, with --code"))
-		} else if err != nil {
-			return err
-		}
+	if c.Code, err = e.callersCode(c.Code, "lockbox phrase --forgotten"); err != nil {
+		return err
 	}
 	return e.asAdmin(func(a *admin.Admin) error {
-		request, err := a.Phrases.FindRequest(ctx, c.User, c.Device, strings.TrimSpace(c.Code))
+		request, err := a.Phrases.FindRequest(ctx, c.User, c.Device, c.Code)
 		if err != nil {
 			return err
 		}
@@ -160,4 +164,15 @@ func (c *adminApproveCmd) Run(ctx context.Context, e *env) (err error) {
 		}
 		return err
 	})
+}
+
+// callersCode returns the code that a command has shown to a user, and asks for it unless it was given.
+func (e *env) callersCode(given, command string) (code string, err error) {
+	if code = given; code == "" {
+		code, err = e.askLine("The code that the caller reads out: ")
+	}
+	if errors.Is(err, errNoTerminal) {
+		err = usageError(fmt.Errorf("give the code that `%s` showed the caller, with --code", command))
+	}
+	return strings.TrimSpace(code), err
 }

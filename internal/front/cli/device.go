@@ -34,6 +34,8 @@ type joined struct {
 	Circle string `json:"circle"`
 	Device string `json:"device"`
 	Phrase string `json:"phrase,omitempty"`
+	// Standby says that a new circle can be rescued.
+	Standby bool `json:"standby,omitempty"`
 }
 
 func (e *env) showNextStep(m device.Membership, cfg device.Config) {
@@ -91,15 +93,21 @@ func (c *initCmd) Run(ctx context.Context, e *env) error {
 	}
 	service.ForgetLock(cfg.Home)
 	survivePipe()
-	err = e.result(joined{m.Circle.String(), m.Device.String(), phrase}, func() {
+	err = e.result(joined{m.Circle.String(), m.Device.String(), phrase, m.Standby}, func() {
 		if c.Org != nil {
 			e.printf("Signed on as %s.", m.User)
 		}
 		e.printf("Founded a circle, with %s as its first device.\n", c.Name)
 		e.showPhrase(phrase)
+		if m.Standby {
+			e.printf("If you lose your devices, it gets you back in: see `lockbox rescue --help`.")
+		}
 		e.printf("")
 		e.showNextStep(m, cfg)
 	})
+	if m.NoStandby != nil {
+		e.notef("%s", api.NoStandby(m.NoStandby))
+	}
 	if err = cmp.Or(err, e.delivered()); err != nil {
 		return fmt.Errorf("the circle's phrase could not be written, so run this again with --new-circle: %w", err)
 	}

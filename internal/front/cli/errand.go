@@ -28,10 +28,11 @@ type errand struct {
 	flags   upFlags
 	cfg     device.Config
 	client  *api.Client
+	answers *json.Encoder
 }
 
 func (c *errandCmd) Run(ctx context.Context, e *env, client *api.Client) (err error) {
-	r, out := &errand{env: e, flags: c.upFlags, client: client}, e.stdout
+	r := &errand{env: e, flags: c.upFlags, client: client, answers: json.NewEncoder(e.stdout)}
 	e.hadPhrase, e.stdout, e.answer = true, io.Discard, r.answer
 	if err := json.NewDecoder(e.stdin).Decode(&r.Errand); err != nil {
 		return err
@@ -42,7 +43,7 @@ func (c *errandCmd) Run(ctx context.Context, e *env, client *api.Client) (err er
 	if err := r.do(ctx); err != nil {
 		r.outcome.Failure = r.explain(err)
 	}
-	return json.NewEncoder(out).Encode(r.outcome)
+	return r.answers.Encode(r.outcome)
 }
 
 func (r *errand) answer(question string) ([]byte, error) {
@@ -82,6 +83,12 @@ func (r *errand) do(ctx context.Context) (err error) {
 				return err
 			}
 		}
+	case web.Rescue:
+		if s, _ := r.client.Status(ctx); s.HasFolder() {
+			return web.ErrSetUp
+		} else if _, err := stopDevice(ctx, r.cfg.Home); err != nil {
+			return err
+		}
 	default:
 		return fmt.Errorf("there is no task %q", r.Task)
 	}
@@ -93,8 +100,12 @@ func (r *errand) do(ctx context.Context) (err error) {
 		_, err = device.InitWith(r.cfg, r.Name, r.Enrolment, r.Phrase)
 	} else if r.Task == web.Join {
 		_, err = device.Join(ctx, r.cfg, r.Code, r.Name, false)
+	} else if r.Task == web.Rescue {
+		err = r.rescue(ctx)
 	}
-	if err != nil {
+	if errors.Is(err, errWhichAreLost) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	r.outcome.Entered = r.Task != web.Start

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
@@ -13,14 +14,19 @@ import (
 
 type evictCmd struct {
 	Device string `arg:"" name:"name-or-id" help:"The device to evict."`
+	Since  string `placeholder:"TIME" help:"When it was lost, such as 3h or '2027-01-05 14:30'. What it has admitted since then is evicted too, be it a standby."`
 	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
 	Wait   bool   `help:"Return once every online member has rewrapped its files."`
+
+	since time.Time
 }
 
 // Run evicts through the running device, or else opens the home itself: a lost
 // laptop should never have to wait for a daemon.
-func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	if _, err := client.Status(ctx); !errors.Is(err, api.ErrNotRunning) {
+func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) (err error) {
+	if c.since, err = lostAt(c.Since); err != nil {
+		return err
+	} else if _, err := client.Status(ctx); !errors.Is(err, api.ErrNotRunning) {
 		return c.evict(ctx, e, client)
 	}
 	cfg, err := e.deviceConfig()
@@ -54,6 +60,9 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 		e.notef("Warning: %s", warning)
 	}
 	question := fmt.Sprintf("%s Evict %s (%s)?", strings.Join(plan.Effects, " "), target.Name, text.ShortID(target.ID))
+	if c.Since != "" {
+		question = "Each device or standby that it has admitted since " + text.Time(c.since) + " is evicted too. " + question
+	}
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
 	}
@@ -61,7 +70,7 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 	if err != nil {
 		return err
 	}
-	change, err := client.Evict(ctx, target.ID, phrase)
+	change, err := client.EvictLost(ctx, target.ID, c.since, phrase)
 	if err != nil {
 		return err
 	}
@@ -77,6 +86,12 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 			e.printf("%s was evicted already, so nothing was signed. %s", target.Name, whoKnows(change))
 		} else {
 			e.printf("Evicted %s. %s", target.Name, whoKnows(change))
+		}
+		for _, other := range change.Also {
+			e.printf("Also evicted: %s (%s).", other.Name, text.ShortID(other.ID))
+		}
+		if change.PhraseKnown {
+			e.printf("%s", api.PhraseKnown)
 		}
 		if wait && waitErr == nil {
 			e.printf("Every online member has rewrapped its files.")

@@ -201,7 +201,9 @@ func listUndone(e *env, change api.Change) {
 
 // parseTime reads a moment in now's time zone, or a span of time before now.
 func parseTime(s string, now time.Time) (time.Time, error) {
-	if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
+	if s == "now" {
+		return now, nil
+	} else if ago, err := time.ParseDuration(s); err == nil && ago >= 0 {
 		return now.Add(-ago), nil
 	}
 	if count, ok := strings.CutSuffix(s, "d"); ok {
@@ -215,4 +217,19 @@ func parseTime(s string, now time.Time) (time.Time, error) {
 		}
 	}
 	return time.Time{}, fmt.Errorf("%q is not a time: write it as 3h, 2d, 2027-01-05 or '2027-01-05 14:30'", s)
+}
+
+// lostAt reads the time at which a device was lost. It is zero if none is given.
+func lostAt(given string) (time.Time, error) {
+	if given == "" {
+		return time.Time{}, nil
+	}
+	t, err := parseTime(given, time.Now())
+	if err == nil && (t.Unix() <= 0 || t.After(time.Now())) {
+		err = fmt.Errorf("no device was lost at %s: give the last time that its owner had it", given)
+	}
+	if err != nil {
+		return t, usageError(err)
+	}
+	return t, nil
 }

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -136,13 +137,29 @@ func (h pageHome) Do(ctx context.Context, errand web.Errand) (outcome web.Outcom
 	if err == nil {
 		cmd := exec.CommandContext(ctx, program, append([]string{"errand", service.HomeArg + h.dir}, h.flags.args()...)...)
 		cmd.Stdin, cmd.SysProcAttr = bytes.NewReader(must.Get(json.Marshal(errand))), proc.Detached()
-		var answer []byte
-		if answer, err = cmd.Output(); err == nil {
-			err = json.Unmarshal(answer, &outcome)
-		}
+		outcome, err = answersOf(cmd, errand.Waiting)
 	}
 	if err != nil {
 		outcome.Failure = "that was cut short (" + err.Error() + "): open Lockbox again, and try once more"
 	}
 	return outcome
+}
+
+// answersOf runs an errand's process, and returns its last answer.
+func answersOf(cmd *exec.Cmd, waiting func(web.Waiting)) (web.Outcome, error) {
+	out, err := cmd.StdoutPipe()
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
+		return web.Outcome{}, err
+	}
+	for answers := json.NewDecoder(out); ; {
+		var outcome web.Outcome
+		if err := answers.Decode(&outcome); err != nil || outcome.Waiting == nil {
+			return outcome, cmp.Or(cmd.Wait(), err)
+		} else if waiting != nil {
+			waiting(*outcome.Waiting)
+		}
+	}
 }

@@ -42,28 +42,39 @@ func (c *phraseCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 			return err
 		}
 	}
-	// The one JSON value is written in two parts, the phrase first.
-	if e.json {
-		e.printf("{\n  \"phrase\": %s,", must.Get(json.Marshal(proposal.Phrase)))
-	} else {
-		e.showPhrase(proposal.Phrase)
-	}
-	if err := e.delivered(); err != nil {
+	if err := e.deliverPhrase(proposal.Phrase); err != nil {
 		return fmt.Errorf("nothing has changed, and the old phrase still works: %w", err)
 	}
 	change, err := client.ConfirmPhrase(context.WithoutCancel(ctx), proposal.Proposal)
 	if err != nil {
-		if e.json {
-			e.printf("  \"unconfirmed\": true\n}")
-		}
+		e.resultAfterPhrase(map[string]bool{"unconfirmed": true}, func() {})
 		return fmt.Errorf("keep the old phrase too, since the new one may not have replaced it: %w", err)
 	}
-	if e.json {
-		e.printf("%s", must.Get(json.MarshalIndent(change, "", "  "))[len("{\n"):])
-	} else {
+	e.resultAfterPhrase(change, func() {
 		e.printf("The old phrase no longer works on any device that has heard of this. %s", whoKnows(change))
+	})
+	if change.NoStandby != "" {
+		e.notef("%s", change.NoStandby)
 	}
 	return nil
+}
+
+// deliverPhrase writes out a new phrase before it takes effect. Under --json it begins the one value, which resultAfterPhrase ends.
+func (e *env) deliverPhrase(phrase string) error {
+	if e.json {
+		e.printf("{\n  \"phrase\": %s,", must.Get(json.Marshal(phrase)))
+	} else {
+		e.showPhrase(phrase)
+	}
+	return e.delivered()
+}
+
+func (e *env) resultAfterPhrase(value any, forPeople func()) {
+	if e.json {
+		e.printf("%s", must.Get(json.MarshalIndent(value, "", "  "))[len("{\n"):])
+	} else {
+		forPeople()
+	}
 }
 
 func requestPhrase(ctx context.Context, e *env, client *api.Client) error {

@@ -56,14 +56,22 @@ func (e *env) confirm(yes bool, question string) error {
 	if yes {
 		return nil
 	}
-	answer, err := e.ask(question+" [y/N] ", func() (string, error) {
-		return bufio.NewReader(e.stdin).ReadString('\n')
-	})
+	agreed, err := e.askYes(question)
 	if errors.Is(err, errNoTerminal) {
 		return usageError(errors.New("this needs confirming and there is no terminal: add --yes"))
-	}
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "y" && answer != "yes" {
+	} else if !agreed {
 		return errors.New("not confirmed, so nothing was changed")
 	}
 	return nil
+}
+
+// askLine returns the answer to a question, without the space around it.
+func (e *env) askLine(question string) (string, error) {
+	answer, err := e.ask(question, func() (string, error) { return bufio.NewReader(e.stdin).ReadString('\n') })
+	return strings.TrimSpace(answer), err
+}
+
+func (e *env) askYes(question string) (bool, error) {
+	answer, err := e.askLine(question + " [y/N] ")
+	return strings.EqualFold(answer, "y") || strings.EqualFold(answer, "yes"), err
 }

@@ -39,6 +39,7 @@ type root struct {
 	Down    downCmd    `cmd:"" group:"Setting up" help:"Save what is open, and stop the device."`
 	Invite  inviteCmd  `cmd:"" group:"Setting up" help:"Print a one-time code with which another device can join."`
 	Join    joinCmd    `cmd:"" group:"Setting up" help:"Join a circle with an invite code."`
+	Rescue  rescueCmd  `cmd:"" group:"Setting up" help:"Get back into your circle on a new machine, with no other device on."`
 	Adopt   adoptCmd   `cmd:"" group:"Setting up" help:"Have the circle use a personal hub, or none."`
 	Service serviceCmd `cmd:"" group:"Setting up" help:"Start the device at login."`
 
@@ -78,13 +79,14 @@ type root struct {
 	Recover recoverCmd `cmd:"" group:"Devices" help:"Take the last work of a removed device from the depot."`
 	Leave   leaveCmd   `cmd:"" group:"Devices" help:"Take this device out of its circle."`
 	Phrase  phraseCmd  `cmd:"" group:"Devices" help:"Replace the owner phrase."`
+	Standby standbyCmd `cmd:"" group:"Devices" help:"Make or remove the key that a rescue needs."`
 	Log     logCmd     `cmd:"" group:"Devices" help:"Show the membership history."`
 
 	Hub   hubCmd   `cmd:"" group:"Organisations" help:"Run an organisation's hub, or a personal one, in the foreground."`
 	Admin adminCmd `cmd:"" group:"Organisations" help:"Enrol users, evict lost devices and run the hubs."`
 
 	UI         uiCmd         `cmd:"" name:"ui" group:"Tools" help:"Serve a web page for this device: its status, devices, conflicts and history."`
-	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a day apart, a lost laptop and a stale writer on real processes, and check the outcome."`
+	Demo       demoCmd       `cmd:"" group:"Tools" help:"Play a day apart, a lost laptop, a stale writer and a rescue on real processes, and check the outcome."`
 	Completion completionCmd `cmd:"" group:"Tools" help:"Print a shell's completion script."`
 	Version    versionCmd    `cmd:"" group:"Tools" help:"Print this program's version."`
 	Complete   completeCmd   `cmd:"" hidden:""`

@@ -26,8 +26,8 @@ type demo struct {
 	say          func(format string, args ...any)
 	outcome      Outcome
 
-	all, hubs                              []*machine.Machine
-	admin, desktop, server, laptop, tablet *machine.Machine
+	all, hubs                                     []*machine.Machine
+	admin, desktop, server, laptop, tablet, spare *machine.Machine
 }
 
 // Run plays the demo with the given lockbox program, telling the story through
@@ -55,7 +55,7 @@ func Run(program string, keep bool, say func(format string, args ...any)) (Outco
 }
 
 func (d *demo) prepare(keep bool) (err error) {
-	for _, name := range []string{"hub1", "hub2", "hub3", "admin", "desktop", "server", "laptop", "tablet"} {
+	for _, name := range []string{"hub1", "hub2", "hub3", "admin", "desktop", "server", "laptop", "tablet", "spare"} {
 		m := machine.New(d.program, d.dir, name)
 		m.Detached = keep
 		if m.Addr, err = machine.FreeAddr(); err != nil {
@@ -63,7 +63,7 @@ func (d *demo) prepare(keep bool) (err error) {
 		}
 		d.all = append(d.all, m)
 	}
-	d.hubs, d.admin, d.desktop, d.server, d.laptop, d.tablet = d.all[:3], d.all[3], d.all[4], d.all[5], d.all[6], d.all[7]
+	d.hubs, d.admin, d.desktop, d.server, d.laptop, d.tablet, d.spare = d.all[:3], d.all[3], d.all[4], d.all[5], d.all[6], d.all[7], d.all[8]
 	return os.WriteFile(d.path(machine.UnlockFile), []byte(rand.Text()), 0o600)
 }
 
@@ -86,10 +86,10 @@ func (d *demo) path(name string) string { return filepath.Join(d.dir, name) }
 
 func (d *demo) handOver() {
 	d.outcome.Dir = d.dir
-	for _, m := range append(d.others(), d.tablet) {
+	for _, m := range append(d.others(), d.spare) {
 		d.outcome.PIDs = append(d.outcome.PIDs, m.PID())
 	}
-	d.say("\nThe hubs, desktop, server and tablet are still running. To play:\n")
+	d.say("\nThe hubs, desktop, server and spare are still running. To play:\n")
 	d.say("  cd %s", d.dir)
 	d.say("  export LOCKBOX_UNLOCK_FILE=$PWD/unlock LOCKBOX_PHRASE_FILE=$PWD/desktop.phrase")
 	d.say("  %s status --home desktop", d.program)

@@ -32,10 +32,12 @@ func (d *demo) story() []chapter {
 	devices := append(d.survivors(), d.laptop)
 	documents, notes := newTree("documents", folderFiles, 4096), newTree("notes", staleFiles, 1024)
 	report, drafts := newTree("report", daysFiles, 20_000), newTree("drafts", daysFiles, 20_000)
+	letters := newTree("letters", daysFiles, 20_000)
 	up := func(m *machine.Machine) error { return m.Up() }
 	return []chapter{
 		{"Start three hubs, and a circle of four devices for Ada", []step{
 			func() error { return d.admin.StartOrg(d.hubs) },
+			func() error { return d.admin.Run("admin", "policy", "--standby", "on") },
 			func() error { return d.admin.Enrol("ada", d.path("ada.enrol"), devices) },
 			d.check("joined", "desktop, server, laptop and tablet are members", func() (bool, error) {
 				s, err := d.tablet.Status()
@@ -113,6 +115,28 @@ func (d *demo) story() []chapter {
 				loot, err := os.ReadDir(d.path("loot"))
 				return slices.EqualFunc(loot, []tree{documents, drafts, report}, func(e fs.DirEntry, t tree) bool { return e.Name() == t.name }), err
 			}),
+		}},
+		{"On a trip the tablet is stolen, with her other devices off at home. Ada buys a spare", []step{
+			func() error {
+				return d.tablet.Await("could be rescued", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Works })
+			},
+			each((*machine.Machine).Kill, d.survivors()...),
+			func() error { return d.admin.Run("admin", "evict", "ada", "tablet", "--yes") },
+			func() error {
+				return d.spare.Rescue(d.hubs[0].Addr, "ada", d.desktop.Phrase, d.admin, "--before", "tablet=now")
+			},
+			each(up, d.spare),
+			d.check("rescued", "with her owner phrase and the helpdesk's approval, `lockbox rescue` makes it a member", func() (bool, error) {
+				s, err := d.spare.Status()
+				return slices.Contains(s.Members, d.spare.ID) && !slices.Contains(s.Members, d.tablet.ID), err
+			}),
+			d.put(d.spare, letters, "deposited"),
+		}},
+		{"Back at home she switches the others on", []step{
+			each(up, d.desktop, d.server),
+			func() error { return machine.Settle(d.desktop, d.server, d.spare) },
+			d.check("whole", "the spare has the whole folder", d.holds(d.spare, documents)),
+			d.check("returned", "the desktop has what she wrote on the trip", d.holds(d.desktop, letters)),
 		}},
 	}
 }

@@ -37,7 +37,7 @@ func withSpaces(name string) string {
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
 	c, s := console{a}, newSite("console", template.FuncMap{
-		"admin": a.Name, "role": a.Role, "sentence": withCommands, "name": withSpaces,
+		"phraseKnown": func() string { return admin.PhraseKnown }, "admin": a.Name, "role": a.Role, "sentence": withCommands, "name": withSpaces,
 		"cannotRead": func() error { return a.May(org.Auditor) }, "cannotRemove": func() error { return a.May(org.Helpdesk) }, "cannotApprove": func() error { return a.May(org.Admin) },
 	})
 	s.instead = func(*http.Request) (page, bool) {
@@ -51,6 +51,9 @@ func Console(a *admin.Admin) http.Handler {
 	s.form("/evict", c.preview, c.evict)
 	s.form("/offboard", c.leaver, c.offboard)
 	s.form("/phrase", c.request, c.approve)
+	s.form("/rescue", c.waiting, c.approveRescue)
+	s.form("/standby", c.standbyLoss, c.evictStandbys)
+	s.page("/unready", c.unready)
 	s.form("/quota", c.quota, c.setQuota)
 	s.page("/unlocked", c.unlocked)
 	s.page("/devices", c.devices)

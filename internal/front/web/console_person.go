@@ -77,6 +77,7 @@ func (c console) person(r *http.Request) (page, error) {
 	query := r.URL.Query()
 	data := struct {
 		roster
+		rescues
 		User          string
 		Latest, Other []labelled
 		Locks         map[string]admin.Lock // by device
@@ -90,6 +91,11 @@ func (c console) person(r *http.Request) (page, error) {
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
 		undone, err = c.undone(r.Context(), query.Get("user"))
+		return err
+	})
+	var rescuing rescues
+	listing.Go(func() (err error) {
+		rescuing, err = c.rescuesOf(r.Context(), query.Get("user"))
 		return err
 	})
 	data.roster, err = c.rosterOf(r.Context(), data.User)
@@ -123,14 +129,23 @@ func (c console) person(r *http.Request) (page, error) {
 		}
 	}
 	unlisted := listing.Wait()
-	data.Undone, data.Quota = undone, c.admin.Staff.KnownQuota(data.User)
+	data.Undone, data.rescues, data.Quota = undone, rescuing, c.admin.Staff.KnownQuota(data.User)
 	return page{Template: "person", Live: true, Data: data, Problem: cmp.Or(cmp.Or(data.partial, partial).Err(), unlisted)}, err
 }
 
 // plan returns what an eviction would do, and the mark of that.
 func (c console) plan(r *http.Request) (*admin.Preview, string, error) {
 	query := r.URL.Query()
-	p, err := c.admin.Evictor.Preview(r.Context(), query.Get("user"), query.Get("device"))
+	clue := admin.Clue{User: query.Get("user"), Device: query.Get("device")}
+	if clue.User == "" {
+		return nil, "", admin.ErrNoUser
+	} else if lost := r.FormValue("lost"); lost != "" {
+		var err error
+		if clue.Since, err = parseLocalTime(lost); err != nil {
+			return nil, "", err
+		}
+	}
+	p, err := c.admin.Evictor.Identify(r.Context(), clue)
 	if err != nil {
 		return nil, "", err
 	}
@@ -151,9 +166,9 @@ func (c console) preview(r *http.Request) (page, error) {
 	return show("evict", struct {
 		*admin.Preview
 		roster
-		Last bool // of the members
-		For  string
-	}{p, all, p.Target.State == "member" && len(p.Remaining) == 0, marked}), err
+		Last            bool // of the members
+		For, Lost, Zone string
+	}{p, all, p.Target.State == "member" && len(p.Remaining) == 0, marked, r.FormValue("lost"), zone()}), err
 }
 
 func (c console) evict(r *http.Request) (string, error) {
@@ -164,6 +179,9 @@ func (c console) evict(r *http.Request) (string, error) {
 	}
 	if err == nil {
 		e, err = c.admin.Evictor.Evict(r.Context(), p.Target.User, p.Target.ID)
+	}
+	if err == nil && e.Hubs > 0 && len(p.Suspects) > 0 {
+		return c.evictSuspects(r.Context(), p, e)
 	}
 	switch request, held := heldAt(err); {
 	case held:
@@ -176,4 +194,14 @@ func (c console) evict(r *http.Request) (string, error) {
 		return address("person", "user", e.User, "eviction", e.ID, "kept", "yes"), nil
 	}
 	return address("person", "user", e.User, "eviction", e.ID), nil
+}
+
+func (c console) evictSuspects(ctx context.Context, p *admin.Preview, e admin.Eviction) (string, error) {
+	_, err := c.admin.Evictor.EvictSuspects(ctx, p)
+	if request, held := heldAt(err); held {
+		return request, nil
+	} else if err != nil && !admin.IsWaiting(err) {
+		return "", fmt.Errorf("the device is evicted, but not all that it has admitted since then: %w", err)
+	}
+	return address("person", "user", e.User, "eviction", e.ID, "done", "suspects"), nil
 }

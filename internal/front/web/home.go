@@ -2,6 +2,7 @@ package web
 
 import (
 	"context"
+	"time"
 
 	"lockbox/internal/front/api"
 )
@@ -44,10 +45,11 @@ type HomeFacts struct {
 // A Task is a kind of errand.
 type Task string
 
-// The tasks. Found and Join go on as Start does.
+// The tasks. Found, Join and Rescue go on as Start does.
 const (
 	Found       Task = "found"
 	Join        Task = "join"
+	Rescue      Task = "rescue"
 	Start       Task = "start"
 	Stop        Task = "stop"
 	Unlock      Task = "unlock"
@@ -59,12 +61,24 @@ type Errand struct {
 	Task               Task
 	Name, Code, Folder string
 	Enrolment          []byte
-	Org                string // where to sign on, in place of an enrolment
+	Org                string // where to sign on, in place of an enrolment, or the hub of a rescue
 	AtLogin            bool
 	// Passphrase may be a recovery key. Phrase is the owner's.
 	Passphrase, Phrase string
 	// Accepted has the Warnings of an earlier outcome that the user has agreed to.
 	Accepted []string
+
+	// The rest are for a rescue. One whose Lost is nil ends with the Devices to ask about, if there are any.
+	User string
+	Lost map[string]time.Time // by id
+	// Waiting, if set, is given each change while the errand waits for the helpdesk.
+	Waiting func(Waiting) `json:"-"`
+}
+
+// Waiting is how far a rescue has got.
+type Waiting struct {
+	Code                    string
+	Approved, Lapsed, Short bool
 }
 
 // An Outcome is how an errand went. It is an error if it has a Failure.
@@ -79,6 +93,13 @@ type Outcome struct {
 	// NotAtLogin is why a device that now runs will not start at login.
 	NotAtLogin  string
 	RecoveryKey string
+
+	// Waiting is set in each of an errand's answers but the last.
+	Waiting *Waiting
+	// Devices are those of which an approved rescue must know whether they are lost.
+	Devices []api.Device
+	// Notes say what a rescue has left for its user to do.
+	Notes []string
 }
 
 func (o Outcome) Error() string { return o.Failure }

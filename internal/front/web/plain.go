@@ -56,6 +56,9 @@ var advice = [][2]string{
 	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” beside it"},
 	{"`lockbox restore --device * --since *`", "“Undo changes”"},
 	{", first with `--dry-run`", ""},
+	{"`lockbox rescue --empty` goes on without it", "choose “Go on without it”"},
+	{"run `lockbox standby on`", "choose “Be ready for a rescue”"},
+	{"run `lockbox rescue --org * --user * --name NAME`", "choose “Get my folder back” on the first page here"},
 	{"compare `lockbox log` on both", "compare “Circle” on both"},
 }
 

@@ -23,13 +23,18 @@ func userSite(home Home, onDesk bool) *site {
 	u, setup := ui{home.Client(), newVeil()}, &setup{home: home}
 	label := home.Facts().Label
 	s := newSite("ui", template.FuncMap{
-		"hide": u.hide, "sentence": newWording(), "plainly": plainly, "whyNotAtLogin": setup.whyNotAtLogin, "startedHere": setup.startedHere,
+		"hide": u.hide, "sentence": newWording(), "plainly": plainly, "whyNotAtLogin": setup.whyNotAtLogin, "startedHere": setup.startedHere, "notes": setup.notes,
 		"label": func() string { return label }, "onDesk": func() bool { return onDesk },
 	})
 	s.instead = setup.closed
 	s.page("/phrase", setup.phrase)
 	s.formOf(maxEnrolment, "/found", setup.first("first"), setup.found)
 	s.form("/join", setup.joining, setup.does(Join, "./ready"))
+	s.form("/rescue", setup.rescuing, setup.ask)
+	s.form("/rescued", setup.rescuing, setup.finish)
+	s.form("/no-rescue", setup.rescuing, setup.cancelRescue)
+	s.form("/empty", u.overview, u.acceptEmpty)
+	s.form("/standby", u.standby, u.makeStandby)
 	s.form("/start", u.overview, setup.does(Start, "./"))
 	s.form("/stop", u.overview, setup.does(Stop, "./"))
 	s.form("/unlock", u.overview, setup.does(Unlock, "./"))

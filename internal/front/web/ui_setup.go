@@ -32,6 +32,8 @@ type setup struct {
 	// endSignOn stops the wait for a provider's tab, which may have been closed, when the form is opened again.
 	endSignOn atomic.Pointer[context.CancelFunc]
 
+	rescue atomic.Pointer[rescue]
+
 	mu   sync.Mutex
 	last Outcome // of an errand that changes the home
 }
@@ -39,15 +41,15 @@ type setup struct {
 // A setupForm is a home, and what its form was last sent with. It has no secret.
 type setupForm struct {
 	HomeFacts
-	Name, Org, Verdict string
-	Choosing           bool // a passphrase
+	Name, Org, User, Verdict string
+	Choosing                 bool // a passphrase
 }
 
 func (s *setup) form(template string, r *http.Request, verdict string) page {
 	f := setupForm{HomeFacts: s.home.Facts(), Verdict: verdict, Choosing: r.PostForm.Has("again")}
 	if f.Name, _ = os.Hostname(); r.PostForm.Has("folder") { // Without one, the user types a name.
 		e := errandOf("", r)
-		f.Name, f.Org, f.Folder = e.Name, e.Org, e.Folder
+		f.Name, f.Org, f.User, f.Folder = e.Name, e.Org, e.User, e.Folder
 	}
 	return page{Template: template, Data: f, Keyless: true}
 }
@@ -127,7 +129,8 @@ func errandOf(task Task, r *http.Request) Errand {
 	field := r.PostForm.Get
 	return Errand{
 		Task: task, Name: strings.TrimSpace(field("name")), Code: field("code"), Folder: strings.TrimSpace(field("folder")),
-		Org: strings.TrimSpace(field("org")), AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"), Accepted: r.PostForm["accept"],
+		Org: strings.TrimSpace(field("org")), User: strings.TrimSpace(field("user")),
+		AtLogin: field("login") != "", Passphrase: field("passphrase"), Phrase: field("words"), Accepted: r.PostForm["accept"],
 	}
 }
 
@@ -166,17 +169,35 @@ func (s *setup) does(task Task, next string) action {
 	return func(r *http.Request) (string, error) { return next, s.run(r, errandOf(task, r)) }
 }
 
-func (s *setup) run(r *http.Request, e Errand) error {
+func checkPassphrase(r *http.Request, e Errand) error {
 	if r.PostForm.Has("again") && r.PostForm.Get("again") != e.Passphrase {
 		return Outcome{Failure: "the two passphrases differ: type both again", AskedPassphrase: true}
 	} else if _, err := ownerOf(e.Passphrase); err == nil && r.PostForm.Has("again") {
 		return Outcome{Failure: "that is an owner phrase, which must stay on paper: choose other words for the passphrase", AskedPassphrase: true}
 	}
-	outcome := s.home.Do(r.Context(), e)
+	return nil
+}
+
+func (s *setup) run(r *http.Request, e Errand) error {
+	if err := checkPassphrase(r, e); err != nil {
+		return err
+	}
+	return s.do(r.Context(), e).err()
+}
+
+func (s *setup) do(ctx context.Context, e Errand) Outcome {
+	outcome := s.home.Do(ctx, e)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.last = outcome
-	return outcome.err()
+	return outcome
+}
+
+// notes returns what the last errand has left for the user to do.
+func (s *setup) notes() []string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last.Notes
 }
 
 // whyNotAtLogin is empty unless the last start was to be at each login too, and is not.

@@ -33,6 +33,11 @@ func OfRecord(log *circle.Log, r *circle.Record) Event {
 	case r.Kind != circle.Leave:
 		e.Actor, e.Detail = "owner:"+e.User, "from "+log.Label(r.Member)
 	}
+	if subject, _ := log.Device(r.Subject); r.ForStandby() { // So that a count of joins is one of devices.
+		e.Action, e.Time = "standby.add", r.Date().Unix()
+	} else if subject.Standby && r.Kind == circle.Evict {
+		e.Action = "standby.evict"
+	}
 	return e
 }
 

@@ -57,6 +57,8 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 		add("policy.set", Event{Detail: fmt.Sprint("fleet: ", n.Bounds)})
 	case org.Sized:
 		add("policy.set", Event{Detail: fmt.Sprintf("depot: %d bytes", n.DepotSize)})
+	case org.Rescuing:
+		add("policy.set", Event{Detail: RescuePolicy(n)})
 	case org.Allotted:
 		add("user.quota", Event{User: n.User, Detail: fmt.Sprintf("depot: %d bytes", n.DepotSize)})
 	case org.Released:
@@ -114,3 +116,11 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 }
 
 func requestName(id org.NoticeID) string { return fmt.Sprintf("request:%x", id[:]) }
+
+// RescuePolicy words a notice of kind org.Rescuing.
+func RescuePolicy(n *org.Notice) string {
+	if !n.AllowsRescue() {
+		return "standby: off"
+	}
+	return fmt.Sprintf("standby: on, %d bytes", n.DepotSize)
+}

@@ -18,6 +18,7 @@ type Kind string
 const (
 	Conflict   Kind = "conflict"
 	Eviction   Kind = "eviction"
+	Rescue     Kind = "rescue"
 	OneCopy    Kind = "one-copy"
 	AtRisk     Kind = "at-risk"
 	MassChange Kind = "mass-change"
@@ -32,7 +33,7 @@ type Event struct {
 	ID   uint64 // counts from 1
 	Time time.Time
 	Kind Kind
-	// Device was evicted, or made a mass change. It is zero if a checkpoint hides who did.
+	// Device was evicted or rescued, or made a mass change. It is zero if a checkpoint hides who did.
 	Device circle.DeviceID `json:",omitzero"`
 	Count  int
 	// Since is when a mass change began, by its author's clock, or since when work has had one copy or been at risk.
@@ -43,6 +44,8 @@ type Event struct {
 type Look struct {
 	Now     time.Time
 	Evicted []circle.DeviceID
+	// Rescued are the other devices that a standby has admitted.
+	Rescued []circle.DeviceID
 	// Folder is nil while the device cannot say what is in it.
 	Folder *Folder
 	// Slept is what was left at the last sleep, in the first look after it.
@@ -69,6 +72,7 @@ type Folder struct {
 type Memory struct {
 	Events    []Event
 	Evicted   []circle.DeviceID
+	Rescued   []circle.DeviceID `json:",omitempty"`
 	Conflicts conflicts
 	Bursts    bursts
 	Lone      lone
@@ -83,7 +87,12 @@ func (m *Memory) See(l Look) (events []Event) {
 			events = append(events, Event{Kind: Eviction, Device: id})
 		}
 	}
-	m.Evicted = l.Evicted
+	for _, id := range l.Rescued {
+		if !slices.Contains(m.Rescued, id) {
+			events = append(events, Event{Kind: Rescue, Device: id})
+		}
+	}
+	m.Evicted, m.Rescued = l.Evicted, l.Rescued
 	if f := l.Folder; f != nil {
 		events = slices.Concat(events, m.Bursts.see(f, l.Now), m.Conflicts.see(f.Conflicts, l.Now), m.Lone.see(f, l.Now), m.AtRisk.see(f.Waiting, l.Now))
 	}

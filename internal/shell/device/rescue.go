@@ -42,7 +42,7 @@ type Rescue struct {
 	Progress func(unlock.Progress)
 	// Lost, if set, says which devices are gone, and since when. A zero time is now. It is
 	// called after the approval and before anything is signed, and its error changes nothing.
-	Lost func(*circle.Log) (map[circle.DeviceID]time.Time, error)
+	Lost func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error)
 	// NewPhrase, if set, is called if a thief has the phrase, and returns once its user has the new one.
 	NewPhrase func(phrase string) error
 }
@@ -212,7 +212,7 @@ func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.St
 		x.loss.Lodged[s.Ticket.Home.Device] = s.Lodged
 	}
 	if x.Lost != nil {
-		since, err := x.Lost(log)
+		since, err := x.Lost(log, self)
 		if err != nil {
 			return share.Ticket{}, err
 		}

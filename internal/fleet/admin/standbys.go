@@ -1,0 +1,243 @@
+package admin
+
+// What the hubs know of circles' standbys, and so whether a rescue would work.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// Readiness says whether a circle could be rescued.
+type Readiness struct {
+	User   string `json:"user"`
+	Circle string `json:"circle"`
+	Works  bool   `json:"works"`
+	// Why says what stands in the way, or what is amiss all the same, and the remedy.
+	Why string `json:"why,omitempty"`
+	// These two are given only for one user.
+	Standbys []Standby `json:"standbys,omitempty"` // the live ones
+	Rescues  []Rescue  `json:"rescues,omitempty"`  // the last few that were approved
+}
+
+// A Standby is a key of a circle that runs nowhere, and admits a machine in a rescue.
+type Standby struct {
+	ID     string `json:"id"`
+	MadeOn string `json:"made_on"` // the device that admitted it
+	// Lodged is when the keepers got its share, by their clocks. It is left out if they cannot say.
+	Lodged time.Time `json:"lodged,omitzero"`
+	Pieces int       `json:"pieces"`
+}
+
+// A Rescue is the approval of one machine.
+type Rescue struct {
+	Machine  string    `json:"machine"`
+	DeviceID string    `json:"device_id"`
+	By       string    `json:"by"`
+	Approved time.Time `json:"approved"`
+	Released time.Time `json:"released,omitzero"` // when a keeper last gave it a piece
+}
+
+// standbys is what the hubs have told of some circles' standbys.
+type standbys struct {
+	of     map[circle.ID]*wire.Standbys
+	silent []org.Hub
+}
+
+func listStandbys(circles []circle.ID) func(context.Context, *wire.Caller) (*wire.Standbys, error) {
+	return func(ctx context.Context, hub *wire.Caller) (*wire.Standbys, error) {
+		all := &wire.Standbys{}
+		if hub.Before5() {
+			return all, nil
+		}
+		for batch := range slices.Chunk(circles, wire.MaxStandbyCircles) {
+			page, err := wire.Call[wire.Standbys](ctx, hub, &wire.ListStandbys{Circles: batch})
+			if err != nil {
+				return nil, err
+			}
+			all.Held = append(all.Held, page.Held...)
+		}
+		return all, nil
+	}
+}
+
+func standbysIn(list *org.HubList, replies []reply[wire.Standbys]) *standbys {
+	s := &standbys{of: map[circle.ID]*wire.Standbys{}}
+	for _, r := range replies {
+		for i, held := range r.value.Held {
+			id := held.Home.Circle
+			s.of[id] = cmp.Or(s.of[id], &wire.Standbys{})
+			s.of[id].Include(&wire.Standbys{Held: r.value.Held[i : i+1]})
+		}
+	}
+	s.silent = slices.DeleteFunc(slices.Clone(list.Hubs), func(h org.Hub) bool {
+		return slices.ContainsFunc(replies, func(r reply[wire.Standbys]) bool { return r.addr == h.Addr })
+	})
+	return s
+}
+
+func (lib *library) askStandbys(ctx context.Context, partial *Partial, circles []circle.ID) *standbys {
+	if len(circles) == 0 {
+		return &standbys{}
+	}
+	replies, _ := round(ctx, lib.pool.present(partial), everyHub, fullQuorum, listStandbys(circles)) // The rest count as silent.
+	return standbysIn(lib.lists.Hubs(), replies)
+}
+
+func hasHadStandby(log *circle.Log) bool {
+	return slices.ContainsFunc(log.Devices(), func(d circle.Device) bool { return d.Standby })
+}
+
+// addStandbys has some views know what the keepers have of their standbys.
+func (lib *library) addStandbys(ctx context.Context, partial *Partial, views ...*view) {
+	var circles []circle.ID
+	for _, v := range views {
+		if hasHadStandby(v.Log) {
+			circles = append(circles, v.Log.ID())
+		}
+	}
+	told := lib.askStandbys(ctx, partial, circles)
+	for _, v := range views {
+		v.standbys, v.rescuable = told, lib.self.register.Rescuing().AllowsRescue() && len(v.Log.Serving()) > 0
+	}
+}
+
+func (s *standbys) held(id circle.ID, standby circle.DeviceID) wire.Standby {
+	if s == nil {
+		return wire.Standby{}
+	}
+	return s.of[id].Of(share.HomeOf(id, standby))
+}
+
+// An approved is a machine whose approval a keeper has shown, and whose signature is good.
+type approved struct {
+	share.Approval
+	by *org.Cert
+	share.Rescue
+}
+
+// approvals returns those of a circle, the oldest first.
+func (s *standbys) approvals(id circle.ID, root org.Key) (all []approved) {
+	if s == nil || s.of[id] == nil {
+		return nil
+	}
+	var merged wire.Standbys // Each standby has its own record of the same approval.
+	for _, held := range s.of[id].Held {
+		merged.Include(&wire.Standbys{Held: []wire.Standby{{Rescues: held.Rescues}}})
+	}
+	for _, r := range merged.Of(share.Home{}).Rescues {
+		if a, by, err := openApproval(r.Approval, id, root); err == nil {
+			all = append(all, approved{a, by, r})
+		}
+	}
+	slices.SortFunc(all, compareApproved)
+	return all
+}
+
+func (v *view) approvals() []approved {
+	return v.standbys.approvals(v.Log.ID(), v.Log.Enrolment().Root)
+}
+
+// judge says whether one of a circle's serving standbys could be had.
+func (rs *Rescues) judge(r *Readiness, id circle.ID, serving []circle.DeviceID, told *standbys) {
+	list := rs.lists.Hubs()
+	var best wire.Standby
+	for _, standby := range serving {
+		if held := told.held(id, standby); len(held.Holders) > len(best.Holders) {
+			best = held
+		}
+	}
+	silent := len(slices.DeleteFunc(keepers.Of(list, id), func(h org.Hub) bool { return !slices.ContainsFunc(told.silent, h.Is) }))
+	switch needed := share.Needed(list); {
+	case !rs.self.register.Rescuing().AllowsRescue():
+		r.Why = "the organisation's policy allows no rescues: `lockbox admin policy --standby on` does"
+	case len(serving) == 0:
+		r.Why = "it has no standby: the user makes one with `lockbox standby on`"
+	case rs.self.register.Standing(r.User).Suspended():
+		r.Why = "the user is suspended"
+	case len(best.Holders)+silent < needed:
+		r.Why = "too few keepers have a piece of its standby's share: run `lockbox admin restore-shares`, or have the user run `lockbox standby on`"
+	case len(best.Holders) < needed:
+		r.Why = "too few of its keepers answer"
+	case best.Stale:
+		r.Works, r.Why = true, "a former root key or former keepers may know its standby's share: have the user run `lockbox standby on`"
+	default:
+		r.Works = true
+	}
+}
+
+// Readiness describes each circle of a user that has not ended. With no user it lists, on the hubs' word,
+// the fleet's circles that have a member and could not be rescued. The error may be a *Partial.
+func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, error) {
+	if _, err := rs.pool.consult(ctx); err != nil { // Another admin may have just changed the policy.
+		return nil, err
+	} else if user == "" {
+		return rs.unready(ctx)
+	}
+	views, partial, err := rs.logs.gather(ctx, user, everyHub)
+	if err != nil {
+		return nil, err
+	}
+	rs.logs.addStandbys(ctx, partial, views...)
+	all := []Readiness{}
+	for _, v := range views {
+		if len(v.Log.Members())+len(v.Log.Standbys()) == 0 {
+			continue
+		}
+		r := Readiness{User: v.User(), Circle: v.Log.ID().String()}
+		var serving []circle.DeviceID
+		for _, d := range v.Log.Standbys() {
+			if r.Standbys = append(r.Standbys, v.standby(d)); v.Log.Serves(d.ID) {
+				serving = append(serving, d.ID)
+			}
+		}
+		for _, a := range v.approvals() {
+			r.Rescues = append(r.Rescues, Rescue{a.Name, a.Machine.Device.String(), a.by.Name, a.Time.Time(), a.Released.Time()})
+		}
+		rs.judge(&r, v.Log.ID(), serving, v.standbys)
+		all = append(all, r)
+	}
+	return all, partial.Err()
+}
+
+func (v *view) standby(d circle.Device) Standby {
+	held := v.standbys.held(v.Log.ID(), d.ID)
+	return Standby{d.ID.String(), v.Log.Label(d.Sponsor), held.Lodged.Time(), len(held.Holders)}
+}
+
+func (rs *Rescues) unready(ctx context.Context) ([]Readiness, error) {
+	c, err := rs.logs.takeCensus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var circles []circle.ID
+	live := map[circle.ID][]circle.DeviceID{}
+	for id, one := range c.circles {
+		for _, d := range one.Devices {
+			if d.State == circle.Standby {
+				live[id] = append(live[id], d.ID)
+			}
+		}
+		if live[id] != nil {
+			circles = append(circles, id)
+		}
+	}
+	told, all := rs.logs.askStandbys(ctx, c.partial, circles), []Readiness{}
+	for id, one := range c.circles {
+		r := Readiness{User: one.User, Circle: id.String()}
+		rs.judge(&r, id, live[id], told)
+		if !r.Works && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.State == circle.Member }) {
+			all = append(all, r)
+		}
+	}
+	slices.SortFunc(all, func(a, b Readiness) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle)) })
+	return all, cmp.Or(ctx.Err(), c.partial.Err())
+}

@@ -1,0 +1,47 @@
+package adminapi
+
+import (
+	"fmt"
+	"net/http"
+
+	"lockbox/internal/fleet/admin"
+	"lockbox/internal/shell/hub/dossier"
+)
+
+func (c *call) standbys() (any, error) { return listOf(c.own.Rescues.Readiness(c.ctx, c.in["user"])) }
+
+func (c *call) rescues() (any, error) {
+	a, err := c.signer()
+	if err != nil {
+		return nil, err
+	}
+	return listOf(a.Rescues.Waiting(c.ctx, c.in["user"]))
+}
+
+func (c *call) approveRescue() (*result, error) {
+	a, err := c.signer()
+	if err != nil {
+		return nil, err
+	}
+	defer c.bySubject.wait(dossier.Fold(c.in["user"]))()
+	m, err := a.Rescues.Find(c.ctx, c.in["user"], c.in["code"])
+	if err != nil {
+		return nil, err
+	}
+	message := fmt.Sprintf("Approved the rescue of %s on %s (%.16s), for a day.", m.User, m.Name, m.DeviceID)
+	return result{Message: message, Warnings: m.Warnings, final: true}.given(a.Rescues.Approve(c.ctx, m))
+}
+
+// evictStandby takes an id, so that a late repeat cannot reach a newer standby.
+func (c *call) evictStandby() (*result, error) {
+	a, err := c.signer()
+	if err != nil {
+		return nil, err
+	}
+	defer c.bySubject.wait(dossier.Fold(c.in["user"]))()
+	evictions, err := a.Evictor.EvictStandbys(c.ctx, c.in["user"], []string{c.in["standby"]})
+	if err == nil && len(evictions) == 0 {
+		return nil, refuse(http.StatusNotFound, "not_found", "%q has no live standby with that id: /v1/standbys lists them", c.in["user"])
+	}
+	return result{Message: "The standby is evicted.", Evictions: evictions, Warnings: []string{admin.StandbyLoss}, final: true}.given(err)
+}

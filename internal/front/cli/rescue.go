@@ -1,0 +1,192 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"lockbox/internal/base/text"
+	"lockbox/internal/front/api"
+	"lockbox/internal/front/service"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/shell/device"
+	"lockbox/internal/shell/unlock"
+)
+
+type rescueCmd struct {
+	Org     string        `placeholder:"HOST:PORT" help:"The address of any of your organisation's hubs. Your helpdesk has it."`
+	User    string        `help:"Your name in the organisation, such as your work address."`
+	Name    string        `help:"What to call this device."`
+	Before  []string      `placeholder:"DEVICE=TIME" sep:"none" help:"A device that is lost, and when you last had it, such as laptop=3h or laptop='2027-01-05 14:30'. It is evicted, and its work up to then is taken. Repeat it for more. Without it, you are asked."`
+	Timeout time.Duration `help:"How long to wait for the helpdesk. By default there is no limit."`
+	Yes     bool          `short:"y" help:"Do not ask for confirmation."`
+	Empty   bool          `help:"On a rescued device that runs: stop waiting for the folder, and go on with an empty one."`
+}
+
+// rescued is the result of a rescue.
+type rescued struct {
+	joined
+	Evicted []string `json:"evicted"` // ids
+	// Filled says that the device lists the folder, and Passed has the ids of the removed devices whose work was not asked for.
+	Filled bool     `json:"filled"`
+	Passed []string `json:"not_taken,omitempty"`
+	// PhraseKnown says that a thief has had the phrase, and PhraseChanged that it has been replaced for that.
+	PhraseKnown   bool `json:"phrase_known,omitempty"`
+	PhraseChanged bool `json:"phrase_changed,omitempty"`
+}
+
+func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
+	if c.Empty && c.Org+c.User+c.Name+strings.Join(c.Before, "") == "" {
+		return c.acceptEmpty(ctx, e, client)
+	} else if c.Empty || c.Org == "" || c.User == "" || c.Name == "" || c.Timeout < 0 {
+		return usageError(errors.New("give --org, --user and --name, or else --empty alone"))
+	}
+	losses, err := newLosses(e, c.Before, c.Yes)
+	if err != nil {
+		return err
+	}
+	cfg, err := e.deviceConfig()
+	if err != nil {
+		return err
+	}
+	phrase, err := e.ownerPhrase()
+	if err != nil {
+		return err
+	}
+	cfg.Confirm = func(warning string) error {
+		e.notef("Warning: %s", warning)
+		return e.confirm(c.Yes, "Go on?")
+	}
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	limit, gavePhrase := time.AfterFunc(cmp.Or(c.Timeout, time.Duration(1<<63-1)), giveUp), false
+	defer limit.Stop()
+	survivePipe()
+	done, err := device.Rescue{
+		Host: c.Org, User: c.User, Name: c.Name, Phrase: phrase, Progress: e.rescueProgress(),
+		Lost: func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error) {
+			limit.Stop()
+			return losses.of(log, self)
+		},
+		NewPhrase: func(phrase string) error {
+			if e.discards() {
+				return errors.New("nobody would get it")
+			}
+			e.notef("A lost device has admitted a key since you last had it, so a thief has your owner phrase. It is being replaced.")
+			gavePhrase = true
+			return e.deliverPhrase(phrase)
+		},
+	}.Run(ctx, cfg)
+	if done.Device != (circle.DeviceID{}) {
+		service.ForgetLock(cfg.Home)
+	}
+	if err != nil && gavePhrase {
+		e.resultAfterPhrase(map[string]bool{"unconfirmed": true}, func() {})
+		return fmt.Errorf("keep both phrases: %w", err)
+	} else if err != nil {
+		return explainRescue(err)
+	}
+	result, show := describeRescue(done, losses.passed), func() { c.show(e, done, losses.passed, cfg) }
+	if gavePhrase {
+		e.resultAfterPhrase(result, show)
+		return nil
+	}
+	return e.result(result, show)
+}
+
+// rescueProgress writes to standard error, where a script finds the code while the command waits.
+func (e *env) rescueProgress() func(unlock.Progress) {
+	var last unlock.Progress
+	return func(p unlock.Progress) {
+		if p.Lapsed && !last.Lapsed {
+			e.notef("The helpdesk's earlier approval is more than a day old, and has expired.")
+		}
+		switch {
+		case p.Approved && !last.Approved:
+			e.notef("The helpdesk has approved this machine.")
+		case !p.Approved && (last.Code == "" || last.Approved):
+			e.notef("Call your helpdesk, and read them this code, never the phrase:\n\n    %s\n\nLeave this running. It goes on once they have approved it.", p.Code)
+		}
+		if p.Short && !last.Short && p.Approved {
+			e.notef("Too few of your circle's hubs are in reach. This keeps trying for a while.")
+		}
+		last = p
+	}
+}
+
+// explainRescue adds what to do next to a refusal that has changed nothing.
+func explainRescue(err error) error {
+	switch {
+	case errors.Is(err, share.ErrLapsed):
+		return waitError(fmt.Errorf("%w: run this again, and ask for another", share.ErrLapsed))
+	case errors.Is(err, unlock.ErrNotApproved):
+		return waitError(fmt.Errorf("%w, so nothing has changed: run this again, which shows the same code", unlock.ErrNotApproved))
+	case errors.Is(err, unlock.ErrWrongPhrase):
+		return fmt.Errorf("%w: check your name, and that the phrase is your newest", err)
+	case errors.Is(err, unlock.ErrNoStandby):
+		return fmt.Errorf("%w, so only one of your devices can let this machine in: run `lockbox invite` on a member", err)
+	case errors.Is(err, unlock.ErrSuspended), errors.Is(err, unlock.ErrOffboarded):
+		return fmt.Errorf("%w, and cannot be rescued: ask your helpdesk", err)
+	}
+	return err
+}
+
+func describeRescue(done device.Rescued, passed []circle.Device) rescued {
+	r := rescued{
+		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
+		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
+	}
+	for _, d := range done.Evicted {
+		r.Evicted = append(r.Evicted, d.ID.String())
+	}
+	for _, d := range passed {
+		r.Passed = append(r.Passed, d.ID.String())
+	}
+	return r
+}
+
+func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cfg device.Config) {
+	e.printf("%s has joined the circle.", c.Name)
+	for _, d := range done.Evicted {
+		e.printf("Evicted %s (%s).", d.Name, text.ShortID(d.ID.String()))
+	}
+	if done.PhraseChanged {
+		e.printf("The old phrase no longer works.")
+	} else if done.PhraseKnown {
+		e.printf("%s", api.PhraseKnown)
+	}
+	if done.NoStandby != nil {
+		e.printf("%s", api.NoStandby(done.NoStandby))
+	}
+	if done.Filled {
+		e.printf("It lists the folder. Once it runs it fetches the files that the hubs keep, and the rest when another member is on.")
+	} else {
+		e.printf("It has no folder yet, and gets that once another member has been on.")
+	}
+	for _, d := range passed {
+		e.printf("Nothing was taken from %s. For its work, run this again today with `--before %s=TIME`, before you start the device.", d.Name, text.ShortID(d.ID.String()))
+	}
+	e.showNextStep(done.Membership, cfg)
+}
+
+func (c *rescueCmd) acceptEmpty(ctx context.Context, e *env, client *api.Client) error {
+	if s, err := client.Status(ctx); err != nil {
+		return err
+	} else if s.Serving() && !s.HasFolder() {
+		if err := e.confirm(c.Yes, "The folder then shows only what has been saved here, until another member brings the rest. Go on?"); err != nil {
+			return err
+		}
+	}
+	if err := client.AcceptEmpty(ctx); err != nil {
+		return err
+	}
+	return e.result(struct{}{}, func() { e.printf("This device no longer waits for the folder.") })
+}
+
+func (e *env) hasTerminal() bool { return term.IsTerminal(int(e.stdin.Fd())) }

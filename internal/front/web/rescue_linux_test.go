@@ -1,0 +1,124 @@
+package web
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
+)
+
+func rescuable(w *proctest.World, user string, names ...string) (*proctest.Org, []*proctest.Node) {
+	company := w.Org(3)
+	company.Admin.Run("admin", "policy", "--standby", "on")
+	devices := company.Circle(user, names...)
+	devices[0].Await("could be rescued", func(s api.Status) bool { return s.Rescue.Works && s.Rescue.Pieces == 3 })
+	return company, devices
+}
+
+func (b *browser) setTime(selector string, t time.Time) {
+	b.eval(fmt.Sprintf(`document.querySelector(%q).value = %q`, selector, t.Format("2006-01-02T15:04:05")))
+}
+
+func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, devices := rescuable(w, "ada", hostile)
+	lost, desk := devices[0], appoint(w, company, "desk", "helpdesk")
+	lost.Save("thesis", "chapter one")
+	lost.Sleep()
+	lost.Kill()
+	company.Hubs[0].Kill()
+
+	fresh := newUser(t, w, "ada")
+	b := launch(t, w, "ada", fresh)
+	b.inspect("welcome")
+	ask := func(user string) {
+		b.retype("The address of a hub", company.Hubs[1].Addr)
+		b.retype("Your name", user)
+		b.retype("Owner phrase", lost.Phrase)
+		b.retype("What to call", "fresh "+hostile)
+	}
+	b.press("Get my folder back")
+	ask("bob")
+	b.refused("no circle of that user")
+	b.inspect("rescue")
+	ask("ada")
+	b.enter()
+	b.sees("Call your helpdesk")
+	code := b.eval(`document.getElementById("code").innerText`)
+	b.press("Cancel")
+	b.press("Get my folder back")
+	ask("ada")
+	b.enter()
+	b.sees(code)
+	b.inspect("rescue-wait")
+
+	helpdesk := openPerson(t, w, desk, "ada")
+	helpdesk.sees("They could be rescued", "Asking to be rescued", "fresh "+hostile)
+	helpdesk.inspect("person-rescue")
+	helpdesk.press("Evict " + hostile)
+	helpdesk.sees("the circle stays")
+	helpdesk.press("Evict the last device")
+	helpdesk.press("Enter their code")
+	helpdesk.inspect("approve-rescue")
+	approve := func(code string) {
+		helpdesk.lacks(code)
+		helpdesk.fill("The code that they read out", code)
+		helpdesk.fill("I am sure", " ")
+		helpdesk.press("Approve")
+	}
+	approve("0000-0000")
+	helpdesk.sees("Nothing was approved: no waiting request has that code")
+	approve(strings.ReplaceAll(code, "-", " "))
+	helpdesk.sees("The rescue is approved")
+
+	b.sees("Which devices are lost?", "removed already")
+	b.inspect("rescue-lost")
+	b.reach("Finish")
+	b.refused("both a date and a time")
+	b.setTime("[type=datetime-local]", nextSecond())
+	b.press("Finish")
+	b.sees("fresh " + hostile + " is ready")
+	helpdesk.sees("came in by a rescue", "Approved by desk")
+	b.press("Go to the overview")
+	b.press("Go on without it")
+	w.WriteFile("ada/Lockbox/note", "hello")
+	wantContent(t, fresh, "note", "hello")
+	b.sees("would work")
+}
+
+func TestAStandbyIsMadeAndEvictedOnThePages(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, devices := rescuable(w, "ada", "laptop", "desktop")
+	laptop := devices[0]
+	helpdesk := openPerson(t, w, appoint(w, company, "desk", "helpdesk"), "ada")
+	helpdesk.press("Give up the standby")
+	helpdesk.inspect("standby")
+	helpdesk.press("Evict the standby")
+	helpdesk.sees("They could not be rescued", "it has no standby")
+	helpdesk.press("Fleet")
+	helpdesk.press("Who could not be rescued")
+	helpdesk.inspect("unready")
+	helpdesk.press("ada")
+
+	lost := nextSecond()
+	b := browse(t, w, serve(t, laptop, "ui"))
+	b.sees("would not work", "Be ready for a rescue")
+	b.press("Be ready for a rescue")
+	b.fill("Owner phrase", laptop.Phrase)
+	b.enter()
+	b.sees("Your circle has a new standby", "would work")
+
+	helpdesk.sees("They could be rescued")
+	helpdesk.press("Evict laptop")
+	helpdesk.setTime("#lost", lost)
+	helpdesk.press("Evict it")
+	helpdesk.sees("nothing was done", "is evicted too")
+	helpdesk.inspect("evict-since")
+	helpdesk.press("Evict it")
+	helpdesk.sees("has the owner phrase", "They could not be rescued")
+}
