@@ -197,10 +197,16 @@ func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)
 
 // whyBytesLost returns the excuse, if a deposited save or a repeat of it shows without bytes that faults have taken.
 func (w *world) whyBytesLost(s *save, survivors []*device) excuse {
-	if s.text == nil || !s.text.lost || s.text.expired {
+	if s.text == nil || s.text.expired {
 		return ""
 	}
-	return w.whyUndeposited(s, gap{contents: w.watch.twin.editsOf(s.text)}, survivors)
+	edits := w.watch.twin.editsOf(s.text)
+	// A rename of bytes that are given up is said again on the file's earlier ones, so nothing lists them.
+	givenUp := s.what == renames && len(edits) > 0 && w.watch.twin.waived().Includes(edits) && !s.text.maySeemSynced()
+	if !s.text.lost && !givenUp {
+		return ""
+	}
+	return w.whyUndeposited(s, gap{contents: edits}, survivors)
 }
 
 // anyStore reads each chunk from the first place that has it.

@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -57,6 +58,9 @@ var depositDoctorings = []doctoring{
 	{restedOnALostMember, "the listed bytes are not lost", shownWithoutBytes(func(r *record) { r.saved.text.lost = false })},
 	{restedOnALostMember, "a sound holder let go of the listed bytes", shownWithoutBytes(func(r *record) { r.saved.text.expired = true })},
 	{restedOnALostMember, "no holder of the listed bytes was lost", shownWithoutBytes(func(r *record) { r.b.lostAt = 0 })},
+	{restedOnALostMember, "the renamed bytes are not given up", renamedAndGivenUp(func(_ *record, waiver *folder.Version) { waiver.Replaces = nil })},
+	{restedOnALostMember, "the renamed bytes were on two devices", renamedAndGivenUp(func(r *record, _ *folder.Version) { r.saved.text.beenOn[r.a] = holding{at: 1} })},
+	{restedOnALostMember, "no holder of the renamed bytes was lost", renamedAndGivenUp(func(r *record, _ *folder.Version) { r.b.lostAt = 0 })},
 	{restedOnALie, "no liar was a member", func(r *record, explained bool) excuse {
 		if r.saved.deposit, r.saved.text.boasted = new(promise), true; explained {
 			r.saved.deposit.claimed = r.boasts()
@@ -182,6 +186,21 @@ func shownWithoutBytes(spoil func(*record)) func(*record, bool) excuse {
 		}
 		w := &world{ledger: *r.ledger, watch: watch{twin: r.headers}, depots: new(depots), devices: []*device{r.a, r.b}}
 		return w.whyBytesLost(r.saved, w.devices)
+	}
+}
+
+// renamedAndGivenUp is shownWithoutBytes for a rename whose bytes have been waived, and so are not listed.
+func renamedAndGivenUp(spoil func(r *record, waiver *folder.Version)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		return shownWithoutBytes(func(r *record) {
+			waiver := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, GivesUp: true, Replaces: []causal.Ref{{Dot: r.report.Dot}}}}
+			r.saved.what, r.saved.text.lost = renames, false
+			delete(r.saved.text.beenOn, r.a)
+			if !explained {
+				spoil(r, waiver)
+			}
+			r.headers.enter(r.a, waiver)
+		})(r, false)
 	}
 }
 

@@ -85,7 +85,25 @@ var seedDoctorings = []doctoring{
 			}
 		})(r, false)
 	}},
+	{movedWithItsDirectory, "the mover had had the version", deletedInTwoSteps(func(r *record, move, _ *save) { move.knew = r.saved.versions })},
+	{movedWithItsDirectory, "another change came between the deletions", deletedInTwoSteps(func(_ *record, _, outer *save) { outer.follows = new(save) })},
+	{movedWithItsDirectory, "the file was not in the outer directory", deletedInTwoSteps(func(_ *record, _, outer *save) { outer.path = "other" })},
+	{movedWithItsDirectory, "it is not its deleter that put it back", deletedInTwoSteps(func(r *record, _, _ *save) { r.final[0].Version.Author[0]++ })},
 	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
+}
+
+// deletedInTwoSteps has the report's directory deleted, and then the one above, which a device that lacks the report has moved.
+func deletedInTwoSteps(spoil func(r *record, move, outer *save)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		r.report.Path = "dir/sub/report"
+		return refilledAfter(func(r *record, move, inner *save) {
+			outer := &save{what: "remove", path: "dir", by: inner.by, at: r.tick(), dirs: move.dirs, follows: inner}
+			move.moved, inner.dirs, r.saves = nil, []folder.DirID{{2}}, append(r.saves, outer)
+			if !explained {
+				spoil(r, move, outer)
+			}
+		})(r, false)
+	}
 }
 
 // renamedOverAnother has the report renamed over another file, and then an edit of it come that was made apart.

@@ -100,7 +100,7 @@ type save struct {
 	// dirs are the directories that it deleted, or the one that it moved, and moved the files that were then in that.
 	dirs  []folder.DirID
 	moved []folder.Entry
-	// knew has the changes that were in effect on the device as it deleted those directories.
+	// knew has the changes that were in effect on the device as it deleted or moved those directories.
 	knew causal.Set
 	// returned are the files of which it has saved an earlier state again, if only a name.
 	returned []folder.FileID

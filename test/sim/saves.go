@@ -226,7 +226,7 @@ func (p *process) renameFile(old, path string) {
 		if p.w.ledger.startFrom(s, fileAt(t, old)); s.source != nil {
 			s.replaces = append(fileAt(t, path), *s.source)
 		} else if e, err := t.Lookup(old); err == nil {
-			s.dirs, s.moved = []folder.DirID{e.Dir}, files(list(t, old))
+			s.dirs, s.moved, s.knew = []folder.DirID{e.Dir}, files(list(t, old)), slices.Clone(t.Shown.Union(t.Past))
 		}
 		return plan.Rename(old, path, folder.RenameOptions{})
 	})
