@@ -8,4 +8,6 @@ Found by the simulator, in seed 8200042026.
 
 **Fix.** Only strikes and deletions count.
 
-**Test.** `TestARefillLeavesADeletedFileOutThoughAnotherHadEditedIt`.
+In seed 8600106373 the later save was a new subdirectory, which has no bytes. That no longer counts. Files in subdirectories never did.
+
+**Tests.** `TestARefillLeavesADeletedFileOutThoughAnotherHadEditedIt`, `TestARefillLeavesADeletedFileOutThoughItsDeleterHadMadeADirectory`.

@@ -78,6 +78,24 @@ func TestARefillLeavesADeletedFileOutThoughTheDeleterHadSavedAnother(t *testing.
 	})
 }
 
+func TestARefillLeavesADeletedFileOutThoughItsDeleterHadMadeADirectory(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := &schedule{world: newWorldOf(t, *firstSeed, 3, withHistory), ctx: t.Context()}
+		defer s.end()
+		mover, deleter, tidier := s.devices[0], s.devices[1], s.devices[2]
+		s.settle()
+		s.script(mover, "put o/p/1 1; put o/p/2 2")
+		s.settle()
+		s.isolate(mover)
+		s.script(mover, "mv o/p p")
+		s.script(tidier, "put o/p/sub/3 3; rm o/p/1")
+		s.settleOnly(deleter, tidier)
+		s.script(deleter, "rm o")
+		s.settleOnly(mover, deleter)
+		s.wantSides(s.agree(), "p", "2=2")
+	})
+}
+
 func TestARefillLeavesADeletedFileOutThoughAnotherHadEditedIt(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		s := &schedule{world: newWorldOf(t, *firstSeed, 4, withHistory), ctx: t.Context()}
