@@ -101,3 +101,8 @@ In both, TCP meets loss and slow start, which it did not in the first table.
 
 So the next step is to make a move cheaper for a hub that is full: one connection for a device, or no QUIC handshake while the hub's budget is short. It now refuses them only while TCP handshakes queue.
 Until then a hub needs more CPU to spare than these had, or no UDP.
+
+## A tenth on one machine
+
+A move no longer needs a handshake, and a sleeping device of the lab takes no processor. Does a tenth now pass every check on 32 cores and 64 GiB, and are its saves there after a region is lost?
+The machine at hand is shared with other work, which made both the old and the new build collapse in small runs, so this needs one to itself.
