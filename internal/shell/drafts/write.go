@@ -1,10 +1,8 @@
 package drafts
 
 import (
-	"bufio"
 	"crypto/cipher"
 	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"io"
 	"io/fs"
@@ -12,8 +10,6 @@ import (
 	"strings"
 
 	"lockbox/internal/base/disk"
-	"lockbox/internal/base/must"
-	"lockbox/internal/base/pool"
 	"lockbox/internal/rules/content"
 )
 
@@ -229,13 +225,6 @@ func replace(home disk.FS, name string, fill func(temp string) error) error {
 	return errors.Join(home.SyncDir(dirName), home.SyncDir("."))
 }
 
-// buffers has room for the largest record. Thousands of drafts may be written in a second.
-var buffers pool.Pool[struct {
-	read          [maxWrite]byte
-	plain, sealed [maxRecord]byte
-	out           *bufio.Writer
-}]
-
 func (d *Draft) append(open func(string) (disk.File, error), name string, s *State, from io.ReaderAt, c Changes, flags int64) error {
 	file, err := open(name)
 	if err != nil {
@@ -247,48 +236,33 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 
 // appendTo writes the clears, and then the bytes that the written ranges have now.
 func (d *Draft) appendTo(file disk.File, s *State, from io.ReaderAt, c Changes, flags int64) error {
-	b := buffers.Get()
-	defer buffers.Put(b)
-	if b.out == nil {
-		b.out = bufio.NewWriterSize(nil, 32<<10)
-	}
-	out := b.out
-	out.Reset(io.NewOffsetWriter(file, d.size))
-	add := func(r record, tail []byte) error {
-		plain := append(must.Get(binary.Append(b.plain[:0], binary.BigEndian, r)), tail...)
-		n, err := out.Write(appendSealed(b.sealed[:0], d.sealer, plain, d.name, d.records))
-		d.size, d.records = d.size+int64(n), d.records+1
-		return err
-	}
+	out := newAppender(d, file)
+	defer out.free()
 	if d.timely = d.timely || !s.Early; d.size == 0 && d.stored.Stored() {
-		if err := add(record{Kind: kindStored}, content.AppendRef(nil, d.stored)); err != nil {
+		if err := out.add(record{Kind: kindStored}, content.AppendRef(nil, d.stored)); err != nil {
 			return err
 		}
 	}
 	for _, cleared := range c.Clears {
-		if err := add(record{kindClear, cleared.From, cleared.To}, nil); err != nil {
+		if err := out.add(record{kindClear, cleared.From, cleared.To}, nil); err != nil {
 			return err
 		}
 	}
 	for _, w := range c.Written {
 		for at, end := w.From, min(w.To, s.Size); at < end; at += maxWrite {
-			part := b.read[:min(maxWrite, end-at)]
-			if _, err := from.ReadAt(part, at); err != nil && !errors.Is(err, io.EOF) {
-				return err
-			}
-			if err := add(record{kindWrite, at, at + int64(len(part))}, part); err != nil {
+			if err := out.addWrite(from, Span{at, min(at+maxWrite, end)}); err != nil {
 				return err
 			}
 		}
 	}
-	if err := errors.Join(s.records(flags, add), out.Flush()); err != nil || flags&endUnsynced != 0 {
+	if err := errors.Join(s.records(flags, out.add), out.file.Flush()); err != nil || flags&endUnsynced != 0 {
 		return err
 	}
 	if err := d.home.Sync(file); err != nil {
 		return err
 	}
 	// The state is durable without the trailer, for which a full disk may have no room.
-	if _, err := file.WriteAt(appendSealed(b.sealed[:0], d.sealer, nil, d.name, trailerIndex), d.size); err == nil {
+	if _, err := file.WriteAt(appendSealed(nil, d.sealer, nil, d.name, trailerIndex), d.size); err == nil {
 		_ = d.home.Sync(file)
 	}
 	return nil
