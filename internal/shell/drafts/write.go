@@ -249,10 +249,8 @@ func (d *Draft) appendTo(file disk.File, s *State, from io.ReaderAt, c Changes, 
 		}
 	}
 	for _, w := range c.Written {
-		for at, end := w.From, min(w.To, s.Size); at < end; at += maxWrite {
-			if err := out.addWrite(from, Span{at, min(at+maxWrite, end)}); err != nil {
-				return err
-			}
+		if err := out.addWrite(from, Span{w.From, min(w.To, s.Size)}); err != nil {
+			return err
 		}
 	}
 	if err := errors.Join(s.records(flags, out.add), out.file.Flush()); err != nil || flags&endUnsynced != 0 {
