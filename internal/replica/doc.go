@@ -25,7 +25,7 @@
 //
 // A save goes:
 //
-//	lease.go    the writer stores its chunks; stream.go sends a large file's meanwhile
+//	lease.go    the writer stores its chunks; stream.go and ahead.go send a large file's meanwhile
 //	author.go   plan, seal, sign; whole.go fetches what it builds on, and follow.go orders it
 //	archive.go  admit it, append it to a segment, show it
 //	sender.go   queue it in package uplink, which chooses what leaves next, and for whom

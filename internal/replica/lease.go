@@ -30,6 +30,7 @@ type Lease struct {
 	// streams has the jobs that Stream has begun. The replica's lock guards it.
 	streams  []*uplink.Job
 	streamed atomic.Bool
+	ahead    atomic.Pointer[ahead]
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -55,7 +56,10 @@ func (l *Lease) Put(id content.ChunkID, sealed []byte) error {
 // Batch gives fill a store that gathers chunks into few writes, and reads only
 // what is on this disk. They can be read once Batch has returned nil.
 func (l *Lease) Batch(fill func(content.Store) error) error {
-	_, err := l.batch(fill)
+	written, err := l.batch(fill)
+	if err == nil {
+		l.ahead.Load().add(written)
+	}
 	return err
 }
 

@@ -58,17 +58,22 @@ func (s *stream) send(on lane.Lane, written []uplink.Chunk) {
 	defer r.mu.Unlock()
 	if !s.begun && (r.withheld.minder == nil || r.knowsRules()) { // Or else its version will be withheld.
 		r.sender.refresh()
-		s.job = r.sender.queue.Begin(l.lane == lane.Urgent)
-		if s.job != nil {
-			l.streams = append(l.streams, s.job)
-			l.streamed.Store(true)
-		}
+		s.job = l.keepStream(r.sender.queue.Begin(l.lane == lane.Urgent))
 	}
 	s.begun = true
 	if s.job != nil {
 		r.sender.queue.Write(s.job, written)
 		r.sender.review()
 	}
+}
+
+// keepStream has a job, which may be nil, end with the lease. It needs the replica's lock.
+func (l *Lease) keepStream(job *uplink.Job) *uplink.Job {
+	if job != nil {
+		l.streams = append(l.streams, job)
+		l.streamed.Store(true)
+	}
+	return job
 }
 
 // endStreams stops sending the content that has got no version.

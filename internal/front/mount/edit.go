@@ -68,6 +68,7 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 	}
 	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil
 	ch.findModel(f)
+	f.sendAhead()
 	if n.mode&setID != 0 && !ch.superuser {
 		n.mode, f.modeSet = n.mode&^setID, true
 		ch.notices.add(notice{inode: n.id})

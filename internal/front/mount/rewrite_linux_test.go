@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"crypto/rand"
 	"fmt"
 	"testing"
 
@@ -88,4 +89,30 @@ func TestASyncSendsARewriteWhoseHalfARuleWouldKeepHere(t *testing.T) {
 	sync(a, b)
 	b.expectFiles(".", "*.log", "half")
 	a.expectFiles(".", "*.log", "half")
+}
+
+func TestALongRewriteIsSentAsItIsWrittenUnlessItIsIgnored(t *testing.T) {
+	const size = 24 << 20
+	a, b := pair(t, "dd")
+	a.sh(`echo '*.private' > .lockboxignore; printf whole | tee film > film.private`)
+	sync(a, b)
+	before, data := a.Status().BytesSent, make([]byte, size)
+	var writers []*program
+	for _, name := range []string{"film.private", "film"} {
+		writer := a.start(`exec dd bs=1M status=none of="$1"`, name)
+		rand.Read(data)
+		_, err := writer.in.Write(data)
+		must(t, err)
+		writers = append(writers, writer)
+	}
+	a.Await("has sent half", func(s api.Status) bool { return s.BytesSent-before > size/2 })
+	b.expect("film", "whole")
+	for _, writer := range writers {
+		writer.finish()
+	}
+	sync(a, b)
+	b.expect("film", string(data))
+	if sent := a.Status().BytesSent - before; sent > size*3/2 {
+		t.Errorf("%d bytes were sent for a file of %d", sent, size)
+	}
 }

@@ -54,6 +54,15 @@ func (s *Scheduler) Begin(fresh bool) *Job {
 	return j
 }
 
+// BeginSome is Begin for a writer that gives only some of the chunks. The rest are listed once there is a version.
+func (s *Scheduler) BeginSome(fresh bool) *Job {
+	j := s.Begin(fresh)
+	if j != nil {
+		j.early = map[content.ChunkID]bool{}
+	}
+	return j
+}
+
 // Write adds chunks to a job from Begin.
 func (s *Scheduler) Write(j *Job, chunks []Chunk) {
 	if !j.dropped {
@@ -74,8 +83,8 @@ func (s *Scheduler) Abandon(j *Job) {
 // Load answers an Open item with the chunks that the peer lacks. On the urgent lane the
 // owner gives up past Small, and calls Enlarge instead.
 func (s *Scheduler) Load(j *Job, chunks []Chunk) {
-	j.opening, j.loaded = false, true
-	j.add(chunks)
+	j.add(slices.DeleteFunc(chunks, func(c Chunk) bool { return j.early[c.ID] }))
+	j.opening, j.loaded, j.early = false, true, nil
 }
 
 // Enlarge has a job opened again, on the bulk lane.
@@ -213,6 +222,9 @@ func (s *Scheduler) push(j *Job, t Turn, now time.Time) Item {
 	case len(j.chunks) > 0 && (!j.large || !p.Limited || j.writing):
 		c := pop(&j.chunks)
 		j.left -= int64(c.Size)
+		if j.early != nil && len(j.early) < MaxChunks {
+			j.early[c.ID] = true
+		}
 		s.begun.note(j)
 		p.lanes[t.Lane].sending(int64(c.Size), now)
 		return Item{Step: Piece, Chunk: c}

@@ -78,6 +78,8 @@ type Job struct {
 	// writing is set until the job has a version, and root once its content is stored.
 	writing bool
 	root    content.ChunkID
+	// early is set for a job that is not given all its chunks as they are written. It has those that have left.
+	early map[content.ChunkID]bool
 	// large says that more than Small is to be sent, whether that is loaded or not.
 	large                    bool
 	opening, loaded, showing bool
@@ -92,6 +94,14 @@ func newJob(save Save) *Job {
 		return &Job{Save: save, large: true, loaded: true}
 	}
 	return &Job{Save: save, large: !save.Fresh && save.Size > Small}
+}
+
+// name gives a job that was begun early its version.
+func (j *Job) name(save Save) {
+	j.Save, j.writing = save, false
+	if j.early != nil {
+		j.chunks, j.left, j.total, j.loaded = nil, 0, j.total-j.left, false
+	}
 }
 
 // whole reports whether the job is one item.
@@ -162,7 +172,7 @@ func (q *queue) empty() bool { return len(q.jobs)+len(q.small)+len(q.large) == 0
 func (q *queue) add(save Save, root content.ChunkID) {
 	q.dots.Add(save.Dot)
 	if i := slices.IndexFunc(q.jobs, func(j *Job) bool { return j.writing && j.root == root }); i >= 0 && save.Size > 0 {
-		q.jobs[i].Save, q.jobs[i].writing = save, false
+		q.jobs[i].name(save)
 	} else if !save.Fresh {
 		q.postpone(save)
 	} else if q.jobs = append(q.jobs, newJob(save)); len(q.jobs) > MaxFresh {

@@ -168,6 +168,7 @@ func (f *Folder) NewEditor(lease *replica.Lease, base content.Ref) *content.Edit
 func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key content.Key, opts PutOptions) (Result, error) {
 	return f.writing(ctx, "save", path, func() (Result, error) {
 		from := cmp.Or(opts.From, f.shared.lease())
+		defer from.EndAhead(ref)()
 		cut := opts.Model.sharesWith(from, ref)
 		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			err := p.PutThrough(path, w)
