@@ -26,6 +26,13 @@ func (r *Replica) each(dots causal.Set) iter.Seq[*folder.Version] {
 	}
 }
 
+// Work returns how often the lock has been taken, and how many rows of the index have been read or written.
+func (r *Replica) Work() (holds uint64, rows int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.mu.Holds(), r.archive.rows.Touched()
+}
+
 // measureHolds has the lock pace long work by the rows of the index, and report long holds to the tap.
 func (r *Replica) measureHolds() {
 	r.mu.Measure(r.archive.rows.Touched, folder.StepRows, func(rows int) { r.health.tap(Event{Kind: LongHold, Rows: rows}) })

@@ -21,7 +21,8 @@ type Mutex struct {
 	queued atomic.Int32
 	turn   sync.Cond
 	// lane is that of the holder.
-	lane lane.Lane
+	lane  lane.Lane
+	holds uint64
 
 	// These are as in Measure. began is the count of work as the present hold began.
 	work        func() int
@@ -36,7 +37,10 @@ func (m *Mutex) Measure(work func() int, step int, long func(work int)) {
 	m.work, m.step, m.began, m.long = work, step, work(), long
 }
 
-func (m *Mutex) begin(l lane.Lane) { m.lane, m.began = l, m.began+m.spent() }
+func (m *Mutex) begin(l lane.Lane) { m.lane, m.began, m.holds = l, m.began+m.spent(), m.holds+1 }
+
+// Holds returns how often the lock has been taken. Call it with the lock.
+func (m *Mutex) Holds() uint64 { return m.holds }
 
 func (m *Mutex) spent() int {
 	if m.work == nil {
