@@ -97,6 +97,7 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 		skipped      transfer.Failures
 		mu           sync.Mutex
 		total        Change
+		unchanged    Change
 		waiting      error
 		ignored      error
 		unconfirmed  bool // A request has ended without waiting for what it saved.
@@ -161,7 +162,12 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 			skipped.Add(it.Err)
 			continue
 		}
-		if it.Rules {
+		if it.Unchanged {
+			unchanged.Files, unchanged.Bytes = unchanged.Files+1, unchanged.Bytes+it.Size
+			progress.Files.Add(1)
+			progress.Bytes.Add(it.Size)
+			continue
+		} else if it.Rules {
 			alone := make(chan *transfer.Item, 1)
 			alone <- it
 			close(alone)
@@ -181,6 +187,9 @@ func (c Changer) PutTree(ctx context.Context, top string, tree transfer.Tree, fr
 	close(small)
 	close(large)
 	streams.Wait()
+	if unchanged.Files > 0 {
+		total.Files, total.Bytes, total.Level = total.Files+unchanged.Files, total.Bytes+unchanged.Bytes, cmp.Or(total.Level, c.wait.Level, Synced)
+	}
 	if total.Ignored > 0 && total.Ignored == total.Files {
 		total.Level, waiting = Saved, cmp.Or(waiting, ignored)
 	}

@@ -126,6 +126,41 @@ func (s *writer) untouched(r *http.Request) (reply untouched, err error) {
 	return reply, err
 }
 
+// Recall returns what asks the device which files of the tree at a local path need not be put again. If it cannot say, all are.
+func (c Changer) Recall(ctx context.Context, top, local string) transfer.Recall {
+	return func(files []transfer.Stamped) []int {
+		var body strings.Builder
+		for _, file := range files {
+			body.WriteString(file.Stamp + " " + file.Path + "\x00")
+		}
+		query := url.Values{"local": {local}, "wait": {cmp.Or(c.wait.Level, Synced)}}
+		indexes, _ := call[[]int](c.client, request(ctx, http.MethodPost, at("unchanged", top), query, strings.NewReader(body.String())))
+		return indexes
+	}
+}
+
+func (s *writer) unchanged(r *http.Request) ([]int, error) {
+	wait, err := parseWait(r)
+	if err != nil {
+		return nil, err
+	}
+	var local []transfer.Stamped
+	for lines := bufio.NewReaderSize(r.Body, longestLine); ; {
+		line, err := lines.ReadSlice(0)
+		if err == io.EOF && len(line) == 0 {
+			break
+		} else if err != nil {
+			return nil, badRequest("the list of files cannot be read: %v", err)
+		} else if len(local) == transfer.MaxRecalled {
+			return nil, badRequest("ask about at most %d files at once", transfer.MaxRecalled)
+		}
+		stamp, name, _ := strings.Cut(string(line[:len(line)-1]), " ")
+		local = append(local, transfer.Stamped{Path: name, Stamp: stamp})
+	}
+	put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Local: r.URL.Query().Get("local")}
+	return put.Unchanged(r.PathValue("path"), local, levels[wait.Level]), nil
+}
+
 // OpenCheckouts returns a device's notes on local copies.
 func OpenCheckouts(d *device.Device) *checkout.Ledger {
 	chunkSecrets, era := d.ChunkSecrets()

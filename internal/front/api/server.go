@@ -142,6 +142,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"DELETE /v1/recover": answer(writes.legacy).taking("device", "listing"),
 
 		"POST /v1/untouched/{path...}": answer(writes.untouched).taking(bytesBody, "local", "had", "got", "attrs", "file"),
+		"POST /v1/unchanged/{path...}": answer(writes.unchanged).taking(bytesBody, "local", "wait"),
 
 		"PUT /v1/files/{path...}":    writes.write(writes.putFile, bytesBody, conditions),
 		"DELETE /v1/files/{path...}": writes.write(writes.conditional(writes.remove), conditions, "recursive", "force"),

@@ -23,7 +23,7 @@ func TestNotesOutlastATornWriteAndCompaction(t *testing.T) {
 		var seen []sighting
 		for i := range files {
 			name := strconv.Itoa(i)
-			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}, folder.FileID{1}, "mo", i%2 == 0})
+			seen = append(seen, sighting{l.keys("/copy/"+name, "t/"+name), state{round, byte(i)}, folder.FileID{1}, "mo", i%2 == 0, ""})
 		}
 		how := wasPutOver
 		if round == 0 {

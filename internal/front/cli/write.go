@@ -112,7 +112,14 @@ func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progr
 	}
 	local, target = orDatabase(local, target)
 	from := api.Checkout{Local: checkoutName(local), Replace: c.Replace}
-	return client.Change(c.wait()).PutTree(ctx, target, transfer.ScanExcept(local, originOf(ctx, client, target, local), e.ownDirectory), from, progress)
+	change, origin := client.Change(c.wait()), originOf(ctx, client, target, local)
+	var recall transfer.Recall
+	if !c.Replace && isDir(local) && transfer.GivesStamps(local) {
+		if had, _ := origin.Had("."); had { // The put meets any failure.
+			recall = change.Recall(ctx, target, from.Local)
+		}
+	}
+	return change.PutTree(ctx, target, transfer.ScanChanged(local, origin, e.ownDirectory, recall), from, progress)
 }
 
 // ownDirectory refuses the device's mount and its home, which grow with what is put.
