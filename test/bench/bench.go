@@ -54,6 +54,7 @@ var rows = []row{
 	{name: "small-four", run: smallFilesOnFour},
 	{name: "mixed", run: mixedFiles},
 	{name: "large", run: largeFiles},
+	{name: "again", run: unchangedPuts},
 	{name: "edit", run: oneByteEdit},
 	{name: "rewrap", run: func(s *session) error { return rewrap(s, usualFolder, 1) }},
 	{name: "rewrap-heavy", run: func(s *session) error { return rewrap(s, heavyFolder, 6) }},

@@ -83,6 +83,11 @@ func RunMount(ctx context.Context, o Options, files int) (report MountReport, er
 		if report, err = s.compareVolumes(ours, theirs, files); err != nil {
 			return err
 		}
+		rewrite, err := c.rewriteToSynced(ours.dir)
+		if err != nil {
+			return err
+		}
+		report = append(report, rewrite)
 		if err := c[0].load(s.smallTree("others", files), "all"); err != nil {
 			return err
 		}
@@ -188,6 +193,27 @@ func (s *session) compareVolumes(ours, theirs *volume, files int) (report MountR
 		report = append(report, MountFigure{step.work, millis(took[0]), "gocryptfs", millis(took[1]), step.goal})
 	}
 	return report, nil
+}
+
+// rewriteToSynced times a copy over the large file, and then until the peer has it.
+func (c circle) rewriteToSynced(dir string) (MountFigure, error) {
+	s := c[0].s
+	large, source := tree{s.newFile("large", s.scaled(1<<30))}, s.path("source")
+	var written, synced time.Duration
+	err := inOrder(
+		func() error { return s.stage(large, source) },
+		func() (err error) {
+			written, err = timed(func() error { return s.finish(s.command(nil, "cp", filepath.Join(source, "large"), dir)) })
+			return err
+		},
+		func() (err error) {
+			synced, err = timed(func() error { return c[0].call(http.MethodPost, "/v1/sync?wait=synced", nil, nil) })
+			return err
+		},
+		func() error { return c.holds(large) },
+	)
+	work := fmt.Sprintf("cp of %.0f MiB over a file, to synced", mebibytes(large.bytes()))
+	return MountFigure{work, millis(written + synced), "the cp alone", millis(written), 1.1}, err
 }
 
 // compareSaves times small saves until they are synced, by each way in turn.

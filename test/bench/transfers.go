@@ -67,6 +67,34 @@ func (s *session) transfer(t tree, devices int, rival string, times float64) (*F
 	return cpu, err
 }
 
+// unchangedPuts times a second `put` of trees that have not changed. Its floor is a second rsync.
+func unchangedPuts(s *session) error {
+	c, err := s.newCircle(2, nil)
+	if err != nil {
+		return err
+	}
+	for _, t := range []tree{s.smallTree("small", usualFolder), s.logNormalTree("mixed", usualFolder, 100e3)} {
+		source, mirror := s.path("source"), s.path("mirror")
+		put := func() error { return c[0].put(source, t.root(), "all") }
+		rsync := func() error { return s.finish(s.command(nil, "rsync", "-a", source+"/", mirror)) }
+		var ours, floor time.Duration
+		err := inOrder(
+			func() error { return s.stage(t, source) }, rsync, put, s.flush,
+			func() (err error) { ours, err = timed(put); return err },
+			func() (err error) { floor, err = timed(rsync); return err },
+			func() error { return c.holds(t) },
+			func() error {
+				return errors.Join(os.RemoveAll(source), os.RemoveAll(mirror), c[0].run("rm", "-r", t.root(), "--wait", "all"))
+			},
+		)
+		if err != nil {
+			return err
+		}
+		s.record(fmt.Sprintf("%d files, %.0f MB", len(t), float64(t.bytes())/1e6), "s", ours.Seconds()).beside(0, floor.Seconds()).timesFloor(2)
+	}
+	return nil
+}
+
 // discard frees the machine for the next system's turn.
 func (c circle) discard() error {
 	for _, d := range c {
