@@ -88,6 +88,8 @@ var rows = []row{
 	{name: "room-third", run: thirdDevice, extra: true},
 	{name: "wide", run: func(s *session) error { return everyCommand(s, s.smallTree("folder", usualFolder)) }, extra: true},
 	{name: "wide-heavy", run: func(s *session) error { return everyCommand(s, s.smallTree("folder", heavyFolder)) }, extra: true},
+	{name: "wide-lived", run: func(s *session) error { return livedIn(s, usualFolder) }, extra: true},
+	{name: "wide-lived-heavy", run: func(s *session) error { return livedIn(s, heavyFolder) }, extra: true},
 	{name: "wide-million", run: func(s *session) error { return everyCommand(s, s.millionTree()) }, extra: true},
 	{name: "million", run: millionFiles, extra: true},
 	{name: "full", run: fullFolder, extra: true},

@@ -22,6 +22,16 @@ const (
 	stillFor, longestSitting = 2500 * time.Millisecond, time.Minute
 )
 
+func (s *session) startLoopbackOrg() (org, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return org{}, err
+	} else if err := l.Close(); err != nil {
+		return org{}, err
+	}
+	return s.startOrgAt(loopback, l.Addr().String())
+}
+
 // A household is one person's devices, which are never on together, and a hub. Spares stay off.
 type household struct {
 	*session
@@ -37,13 +47,7 @@ type household struct {
 
 func (s *session) newHousehold(users, spares, quota int) (*household, error) {
 	h := &household{session: s, quota: quota, versions: map[string][]file{}}
-	l, err := net.Listen("tcp", "127.0.0.1:0")
-	if err != nil {
-		return nil, err
-	} else if err := l.Close(); err != nil {
-		return nil, err
-	}
-	o, err := s.startOrgAt(loopback, l.Addr().String())
+	o, err := s.startLoopbackOrg()
 	if err != nil {
 		return nil, err
 	} else if err := o.admin.run("admin", "policy", "--depot-size", fmt.Sprint(quota)); err != nil {
