@@ -28,7 +28,7 @@ func (s *circleServer) status(*http.Request) (Status, error) {
 		Device: now.Device.String(), Name: now.Name, Circle: now.Log.ID().String(), State: now.State,
 		Epoch: now.Log.EpochString(), RecipientDigest: hex.EncodeToString(digest[:]), Members: []string{},
 		PeersOnline: now.PeersOnline, HubConnected: now.HubConnected,
-		Files: now.Files, Ignored: now.Ignored, Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
+		Files: now.Files, Ignored: s.device.IgnoredWork(), Unsynced: now.Unsynced, StaleEnvelopes: now.StaleEnvelopes, Conflicts: now.Conflicts,
 		Arriving: now.Arriving, arrivingChanges: now.ArrivingChanges,
 		UnsyncedChanges: now.UnsyncedChanges, Incoming: now.Incoming, DiskFull: now.DiskFull,
 		BytesSent: now.BytesSent, BytesReceived: now.BytesReceived, PushesRefused: now.Refused,

@@ -164,6 +164,8 @@ func TestUIKeepsBothSidesOfARepository(t *testing.T) {
 	settle()
 
 	b := browse(t, w, serve(t, laptop, "ui"))
+	b.sees("Safe to close the lid")
+	b.lacks("ignored file")
 	b.press("Deleted")
 	b.sees("project/draft")
 	b.lacks(".git")

@@ -266,3 +266,9 @@ func (g *ignoredFiles) close() error {
 	g.runner.Stop()
 	return g.Private().Close()
 }
+
+// IgnoredWork counts the ignored files, but for what programs leave in their units, such as git's COMMIT_EDITMSG.
+func (d *Device) IgnoredWork() int {
+	scratch := d.ignored.CountScratch()
+	return max(0, d.ignored.Count()-scratch)
+}

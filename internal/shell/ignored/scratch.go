@@ -22,6 +22,39 @@ func (s *sides) isScratch(dir folder.DirID, name string) (scratch bool) {
 	return scratch
 }
 
+// scratchLook bounds the entries that CountScratch looks at.
+const scratchLook = 512
+
+// CountScratch returns how many of the files in Count are scratch. Among many ignored files it finds only some.
+func (s *Store) CountScratch() (n int) {
+	private := s.Private()
+	if private == nil {
+		return 0
+	}
+	var files []string
+	_ = private.View(func(t *folder.Tree) { // As in Count.
+		for dirs, left := []string{""}, scratchLook; len(dirs) > 0 && left > 0; dirs = dirs[1:] {
+			entries, few := t.At(folder.DirID{}).ListFew(dirs[0], min(left, scratchLook/8))
+			if left -= max(len(entries), 1); !few {
+				left -= scratchLook / 8
+			}
+			for _, e := range entries {
+				if name := path.Join(dirs[0], e.Name); e.IsDir() {
+					dirs = append(dirs, name)
+				} else {
+					files = append(files, name)
+				}
+			}
+		}
+	})
+	for _, name := range files {
+		if s.sides.isScratch(folder.DirID{}, name) {
+			n++
+		}
+	}
+	return n
+}
+
 // scratchSide returns the side that a file is on after a rename, if either name is that of scratch.
 func (s *Store) scratchSide(src, dst *spot) (on Side, decided bool) {
 	if s.isScratch(folder.DirID{}, dst.path) {
