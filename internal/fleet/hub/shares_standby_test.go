@@ -220,6 +220,7 @@ func TestACircleWhoseLogOutgrowsAHelloCanMakeAStandby(t *testing.T) {
 		o.Check(l.laptop.Evict(&hubtest.Device{ID: l.standby.Home.Device}))
 		o.Start(l.laptop)
 		l.standby = must.Get(l.laptop.MakeStandby(t.Context(), o.Host("laptop")))
+		o.Check(l.laptop.Flush(t.Context()))
 		l.expectRescue()
 	})
 }
