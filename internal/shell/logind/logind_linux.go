@@ -24,6 +24,9 @@ const (
 	// usualLimit is logind's default for InhibitDelayMaxSec.
 	usualLimit = 5 * time.Second
 
+	// answerLimit keeps a silent logind from using up that time.
+	answerLimit = time.Second
+
 	// wakeLimit ends a sleep if logind never does. Time asleep does not count.
 	wakeLimit = time.Minute
 
@@ -100,15 +103,19 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 func warning(ctx context.Context, bus *dbus.Conn, delay *os.File) Warning {
 	w := Warning{At: time.Now(), Limit: usualLimit, Delay: delay}
 	w.programsBusy = func(ctx context.Context) bool { return programsBusy(ctx, bus) }
-	var micros uint64
-	if property(ctx, bus, "InhibitDelayMaxUSec", &micros) == nil {
+	if micros, ok := property(ctx, bus, "InhibitDelayMaxUSec").(uint64); ok {
 		w.Limit = time.Duration(min(micros, uint64(time.Hour.Microseconds()))) * time.Microsecond // It can be infinite.
 	}
 	return w
 }
 
-func property(ctx context.Context, bus *dbus.Conn, name string, into any) error {
-	return bus.Object(logind, logindPath).CallWithContext(ctx, busName+".Properties.Get", 0, logindManager, name).Store(into)
+// property returns nil if logind does not give it in time.
+func property(ctx context.Context, bus *dbus.Conn, name string) any {
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	var value dbus.Variant
+	_ = bus.Object(logind, logindPath).CallWithContext(ctx, busName+".Properties.Get", 0, logindManager, name).Store(&value) // Then it stays empty.
+	return value.Value()
 }
 
 // programsBusy leaves out other users' programs, which cannot enter the mount. NetworkManager is one, and waits for this one.
@@ -131,7 +138,7 @@ func AwaitWaking(ctx context.Context) {
 		return
 	}
 	defer bus.Close()
-	for sleeps := true; property(ctx, bus, "PreparingForSleep", &sleeps) == nil && sleeps; {
+	for property(ctx, bus, "PreparingForSleep") == true {
 		pace.Sleep(ctx, firstPause)
 	}
 }
