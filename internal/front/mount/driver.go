@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
 )
 
 // An Obstacle is a Driver's refusal to mount until the user has done what it says. The device runs meanwhile.
@@ -82,6 +83,8 @@ type Host struct {
 	Notify func(op EventOp, path string, isDir bool)
 	// SyncImages writes out the file systems that are mounted from disk images on the mount.
 	SyncImages func() error
+	// RenamesStopAll says that the system serves nothing else during a rename. So one that needs a download is refused until that is done.
+	RenamesStopAll bool
 	// Resumable says that the Driver calls Admit, so that the mount can be suspended.
 	Resumable bool
 }
@@ -91,6 +94,9 @@ func (fs *FS) Attach(host Host) {
 	fs.checksModes = host.ChecksModes
 	fs.mountPoint, fs.coherentDirectIO, fs.inotify.start = host.MountPoint, host.CoherentDirectIO, host.StartHelper
 	fs.host, fs.syncImages, fs.inotify.notify = host, host.SyncImages, host.Notify
+	if host.RenamesStopAll {
+		fs.renaming = files.FetchingApart(fs.ctx)
+	}
 	if host.AnswerEarly != nil {
 		fs.answerEarly = host.AnswerEarly
 	}

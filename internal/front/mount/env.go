@@ -25,6 +25,8 @@ type env struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	noWait context.Context // has ended
+	// renaming is ctx, unless a rename may not wait for content: see Host.
+	renaming context.Context
 
 	checksModes      bool // see Host
 	coherentDirectIO bool // the kernel drops cached pages under a direct write
@@ -51,7 +53,7 @@ func newEnv(f *files.Folder, opts Options) *env {
 	env.ctx, env.cancel = context.WithCancel(context.Background())
 	noWait, cancel := context.WithCancel(env.ctx)
 	cancel()
-	env.noWait = noWait
+	env.noWait, env.renaming = noWait, env.ctx
 	return env
 }
 

@@ -34,7 +34,7 @@ func (Driver) Mount(core *mount.FS, dir string) (mount.Conn, error) {
 	c := newConn(a)
 	c.host.SetCapCaseInsensitive(true)
 	c.host.SetCapReaddirPlus(true)
-	core.Attach(mount.Host{MountPoint: func() string { return dir }, Notify: c.notify})
+	core.Attach(mount.Host{MountPoint: func() string { return dir }, Notify: c.notify, RenamesStopAll: true})
 	if err := c.serve(dir, options(user.User.Sid), a.started); err != nil {
 		return nil, err
 	}

@@ -41,6 +41,10 @@ func newDevice(t *testing.T) (*device.Device, mount.Options) {
 
 func newVolume(t *testing.T) *volume {
 	d, opts := newDevice(t)
+	return volumeOf(t, d, opts)
+}
+
+func volumeOf(t *testing.T, d *device.Device, opts mount.Options) *volume {
 	v := &volume{t: t, folder: d.Files(), pid: -1, events: make(chan string, 1000)}
 	opts.Driver = v
 	m := must.Get(mount.Start(t.TempDir(), d.Files(), opts))
@@ -51,7 +55,7 @@ func newVolume(t *testing.T) *volume {
 func (v *volume) Mount(core *mount.FS, dir string) (mount.Conn, error) {
 	v.adapter = newAdapter(core)
 	v.caller = func() (uint32, uint32, int) { return 1000, 1000, v.pid }
-	core.Attach(mount.Host{MountPoint: func() string { return dir }, Notify: func(_ mount.EventOp, path string, _ bool) { v.events <- path }})
+	core.Attach(mount.Host{MountPoint: func() string { return dir }, RenamesStopAll: true, Notify: func(_ mount.EventOp, path string, _ bool) { v.events <- path }})
 	return unserved{newConn(v.adapter)}, nil
 }
 

@@ -50,14 +50,19 @@ func (f *Folder) move(from, to string, in *folder.DirID) ignored.Move {
 // cross moves a file to the other side. Unless it is scratch, it goes from its own only once it is on the disk there.
 func (f *Folder) cross(ctx context.Context, source, target *layer, m *ignored.Move) (Result, error) {
 	var e Entry
+	var here bool
 	lease := source.lease()
 	defer lease.Release()
 	err := source.view(func(t *folder.Tree) (err error) {
 		if e, err = source.pinExisting(t, lease, m.From); err == nil && (e.IsDir() || e.Kind == folder.Stub) {
 			return syscall.ENOENT
 		}
+		here = source.local(&e)
 		return cmp.Or(err, source.checkCondition(t))
 	})
+	if err == nil && !here {
+		err = source.mayRead(ctx, e)
+	}
 	if err != nil {
 		return Result{}, err
 	}

@@ -67,6 +67,9 @@ func (l *layer) fetchingFirst(ctx context.Context, change func() (Result, error)
 	lease := l.lease().Until(ctx)
 	defer lease.Release()
 	for round := 0; ok && round < maxFetchRounds; round++ {
+		if err := l.mayRead(ctx, absent.Entries...); err != nil {
+			return Result{}, err
+		}
 		for i := range absent.Entries {
 			if err := lease.Fetch(&absent.Entries[i]); err != nil {
 				return Result{}, err
