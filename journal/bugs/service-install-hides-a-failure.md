@@ -8,4 +8,4 @@
 
 **Options.** `Type=notify` has systemd do the waiting. But a device may wait for its keyring without limit, which would hold up the login's target, and the other two systems need an answer too.
 
-**Test.** `TestServiceInstallReturnsOnceTheDeviceRunsOrSaysWhyItDoesNot`, with a script for `systemctl`. It has not run under a real systemd or launchd.
+**Test.** `TestServiceInstallReturnsOnceTheDeviceRunsOrSaysWhyItDoesNot`, with a script for `systemctl`. `test/guest/run` has a real systemd. It has not run under launchd.

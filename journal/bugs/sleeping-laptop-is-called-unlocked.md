@@ -8,6 +8,6 @@
 
 **Fix.** The listing still rules out `no`, but shows only that the device was running half a minute ago. About a later time the answer is `unknown`, and says to ask again.
 
-**Left.** The lock is not confirmed until the laptop wakes, so the answer stays `unknown`. The word would have to leave before the network goes, and the keys are not wiped by then.
+**Since.** The package has NetworkManager [wait for the word](network-goes-before-the-last-deposit.md), so this is left for a laptop with no network or no package.
 
 **Tests.** `TestALaptopThatSleepsWithNoWordIsNotCalledUnlocked`, `TestAHubsListShowsOnlyThatADeviceWasLatelyUnlocked`.
