@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/standby"
 	"lockbox/internal/storage/sidecar"
 	"lockbox/test/sim/simdisk"
 )
@@ -26,12 +27,19 @@ type members struct {
 	// writers, so some log has to say who the members should be at the end.
 	anchor    *device
 	newPhrase bool
+	// standbys has the keys of all that have been made.
+	standbys []*standby.Keys
 }
 
 // found makes the founders, who all start with the whole log.
 func (w *world) found(founders int, enrolled bool) {
 	w.cast = sharedCast()
 	log := w.logs[enrolled][founders]
+	if w.standby {
+		log = must.Get(log.Merge(w.draftStandby(log, 0)))
+	} else if w.padded {
+		log = w.pad(log)
+	}
 	if w.circle = log.ID(); enrolled {
 		w.hub = &hub{log}
 	}

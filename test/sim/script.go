@@ -89,11 +89,11 @@ var actions = []action{
 
 // play runs a random script. Its steps are events, so they also fall in the
 // middle of a device's fsync.
-func (w *world) play() {
+func (w *world) play(more []action) {
 	var deck []func(*world)
-	all := actions
+	all := slices.Concat(actions, more)
 	if w.depots != nil {
-		all = slices.Concat(actions, depotActions)
+		all = append(all, depotActions...)
 	}
 	for _, a := range all {
 		if !a.optional || w.oneIn(2) {

@@ -9,6 +9,7 @@
 //	network.go, dial.go, hub.go     links, dialling and a hub
 //	script.go                       what happens, with saves.go, edits.go, reads.go,
 //	                                members.go, faults.go, pauses.go, loss.go, thief.go and epilogue.go
+//	standby.go                      rescues, which one scene adds to such a script
 //	scenes.go, stage.go             written scripts, and the words that they use
 //	pairs.go                        a circle whose members meet only two at a time
 //	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
@@ -52,6 +53,8 @@ type Schedule struct {
 	// CrashAt, unless zero, cuts the power of the device that makes that
 	// change to a disk, counting all devices' changes from 1.
 	CrashAt int `json:"crash_at,omitempty"`
+	// standby gives the circle one from the start. padded gives it a record of that size which changes nothing.
+	standby, padded bool
 }
 
 // Flags returns the flags of `lockbox-lab sim` that replay the schedule.
@@ -112,16 +115,22 @@ func Run(s Schedule, trace io.Writer) Result {
 			w.perform(random)
 			return
 		}
-		w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2))
-		if w.hub != nil && !w.oneIn(3) {
-			if w.openDepots(); w.oneIn(3) {
-				w.keepApart()
-			}
-		}
-		w.begin(pick(w, w.devices))
-		w.play()
-		w.settle()
-		w.epilogue()
+		w.playOrdinary(nil)
 	}()
 	return Result{w.failure, w.digest, w.diskChanges, w.counts}
+}
+
+// playOrdinary founds a circle, and plays a random script with some more actions. Those need an organisation.
+func (w *world) playOrdinary(more []action) {
+	w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2) || more != nil)
+	if w.hub != nil && !w.oneIn(3) {
+		w.openDepots()
+		if w.oneIn(3) {
+			w.keepApart()
+		}
+	}
+	w.begin(pick(w, w.devices))
+	w.play(more)
+	w.settle()
+	w.epilogue()
 }

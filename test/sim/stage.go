@@ -20,6 +20,8 @@ type scene struct {
 	stall   int    // one frame in this many is held up for as long as two seconds; zero for none
 	depot   bool
 	script  func(stage)
+	// rescues has it play an ordinary random schedule instead, with a standby and rescueActions.
+	rescues bool
 }
 
 // Scenes returns the names of the written scenes.
@@ -28,6 +30,11 @@ func Scenes() []string { return slices.Sorted(maps.Keys(scenes)) }
 // perform plays a scene, with all the checks of a random schedule. The devices
 // keep history for a minute, and device 0 must keep its disk.
 func (w *world) perform(s scene) {
+	if s.rescues {
+		w.standby = true
+		w.playOrdinary(rescueActions)
+		return
+	}
 	w.setStage(s)
 	s.script(stage{w})
 	w.run(10 * time.Second)

@@ -71,7 +71,7 @@ func (s Sweep) Run(ctx context.Context) Report {
 				for _, scene := range s.scenesOf(n) {
 					plain := run(Schedule{Seed: seed, Scene: scene})
 					for at := 1; s.EveryWrite && plain.Failure == nil && at <= plain.DiskChanges && ctx.Err() == nil; at++ {
-						run(Schedule{seed, scene, at})
+						run(Schedule{Seed: seed, Scene: scene, CrashAt: at})
 					}
 				}
 			}

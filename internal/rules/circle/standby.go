@@ -91,13 +91,14 @@ func (l *Log) AdmittedSince(lost DeviceID, late func(join *Record) bool) []Devic
 	return l.devicesThat(func(d Device) bool { return suspect[d.ID] && d.State != Evicted })
 }
 
-// Rescued reports whether a standby admitted a device, or its sponsor, and so on back.
+// Rescued reports whether a standby admitted a device, or its sponsor, and so on back. A later join of any of them does not count.
 func (l *Log) Rescued(id DeviceID) bool {
-	for range l.devices { // Two devices can each have admitted the other again.
-		d, known := l.Device(id)
-		if id = d.Sponsor; !known || d.Standby {
-			return known
+	at := slices.IndexFunc(l.nodes, func(n *node) bool { return n.grantsDevice() && n.Subject == id })
+	for at >= 0 && l.nodes[at].Kind == Join {
+		if sponsor, _ := l.Device(l.nodes[at].Member); sponsor.Standby {
+			return true
 		}
+		at = l.nodes[at].memberVia[0]
 	}
 	return false
 }

@@ -129,3 +129,13 @@ func TestAdmittedSinceFollowsEachKey(t *testing.T) {
 		t.Errorf("got %q, want %q", names, want)
 	}
 }
+
+func TestRescuedGoesByEachSponsorsJoinAtTheTime(t *testing.T) {
+	l := withDevice(withDevice(withStandby(baseHistory().log(), "S", "A", "phrase1"), "N", "S", 1), "child", "N", 2)
+	l = withDevice(withDevice(without(l, "A"), "A", "N", 3), "late", "A", 4)
+	for name, want := range map[string]bool{"N": true, "child": true, "late": true, "B": false, "S": false, "stranger": false} {
+		if l.Rescued(id(name)) != want {
+			t.Errorf("%s: rescued is %t", name, !want)
+		}
+	}
+}
