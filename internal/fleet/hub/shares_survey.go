@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/lock"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
@@ -90,7 +91,8 @@ func (s *shares) survey(ctx context.Context, r *room, m *wire.ListStandbys) (all
 
 // A briefing is the state of what a room's members are told of its standbys.
 type briefing struct {
-	mu         sync.Mutex  // A device keeps only the last word.
+	first      sync.Once   // makes turn, which most rooms never need
+	turn       lock.Turn   // A device keeps only the last word.
 	repeating  atomic.Bool // the keepers are being asked again and again
 	keeperAway atomic.Bool // one of them did not answer
 }
@@ -110,8 +112,9 @@ func (s *shares) audience(r *room) []*session {
 
 // tellStandbys tells a room's audience. It reports whether a standby lacks a piece that it may soon have.
 func (s *shares) tellStandbys(ctx context.Context, r *room) (short bool) {
-	r.briefing.mu.Lock()
-	defer r.briefing.mu.Unlock()
+	r.briefing.first.Do(func() { r.briefing.turn = lock.NewTurn() })
+	r.briefing.turn.Lock()
+	defer r.briefing.turn.Unlock()
 	log, list, audience := r.dossier().Log, s.list.get(), s.audience(r)
 	if len(audience) == 0 {
 		return false
