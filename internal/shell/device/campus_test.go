@@ -87,7 +87,7 @@ func onCampus(t *testing.T, devices int, test func(*campus)) {
 			c.add().join(c.nodes[0], fmt.Sprint("d", i), false)
 		}
 		settle(c.nodes...)
-		for range 3 {
+		for i := 0; i < 3 && devices > 1; i++ {
 			c.save(c.nodes[0], 600_000)
 			time.Sleep(time.Second)
 		}
