@@ -2,8 +2,10 @@ package device
 
 import (
 	"errors"
+	"net/netip"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,5 +91,36 @@ func TestACollectorLeavesAKeeperThatHasNoRoom(t *testing.T) {
 		b.up()
 		time.Sleep(10 * lagTime)
 		b.reads("report", "1")
+	})
+}
+
+func TestADeviceReturnsToAKeeperThatHasCaughtUp(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		c.nodes[0].put("first", "0", replica.Synced)
+		own, a, b := c.keepers()[0].Addr, c.nodes[0].down(), c.nodes[1].down()
+		for _, n := range slices.Repeat(c.nodes, 3) {
+			n.up()
+			time.Sleep(10 * time.Second)
+			n.down()
+		}
+		c.cramped.Store(&[]string{own})
+		a.up().put("report", "1", replica.Deposited)
+		a.down()
+		var toOwn atomic.Int64
+		c.tap.Store(new(func(packet []byte, from, to netip.AddrPort) bool {
+			if to.String() == own && !c.isHub(from) {
+				toOwn.Add(int64(len(packet)))
+			}
+			return true
+		}))
+		b.up()
+		time.Sleep(10 * lagTime)
+		b.reads("report", "1")
+		c.cramped.Store(nil)
+		time.Sleep(10 * time.Minute)
+		toOwn.Store(0)
+		if c.deposit(b, 500_000); toOwn.Load() < 500_000 {
+			c.t.Errorf("the nearest keeper got %d bytes of a deposit", toOwn.Load())
+		}
 	})
 }

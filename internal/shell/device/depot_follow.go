@@ -22,6 +22,8 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		movedAt, again = time.Now(), time.After(0)
 	} else if c.standsIn {
 		again = time.After(handOverTime)
+	} else if wait := c.lagging.shunsFor(c.hub.Attached()); wait > 0 {
+		again = time.After(wait)
 	}
 	for ctx.Err() == nil {
 		select {
@@ -38,6 +40,9 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		}
 		if c.isAttached(keeper) || !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
 			continue
+		} else if wait := c.lagging.shunsFor(c.hub.Attached()); wait > 0 {
+			again = time.After(wait)
+			continue
 		}
 		wait := min(time.Until(time.Unix(0, l.stayUntil.Load())), handOverTime-time.Since(movedAt))
 		if again = time.After(wait); wait <= 0 {
@@ -46,8 +51,34 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 	}
 }
 
-// A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried. It then comes last for lagMemory.
-const lagTime, lastLagTime, lagMemory = time.Second, 30 * time.Second, time.Hour
+// A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried.
+const lagTime, lastLagTime = time.Second, 30 * time.Second
+
+// It then comes last for firstShun, since it may only be catching up after a cut, and each time again for twice as long.
+const firstShun, lastShun = 30 * time.Second, time.Hour
+
+// A laggard is the keeper that was last left for lacking what the others hold.
+type laggard struct {
+	addr  string
+	pause time.Duration
+	until time.Time
+}
+
+func (l *laggard) note(addr string) {
+	if addr != l.addr || time.Since(l.until) > lastShun {
+		l.addr, l.pause = addr, 0
+	}
+	l.pause = min(max(2*l.pause, firstShun), lastShun)
+	l.until = time.Now().Add(pace.Jitter(l.pause))
+}
+
+// shunsFor returns for how much longer a keeper comes last.
+func (l *laggard) shunsFor(addr string) time.Duration {
+	if addr != l.addr {
+		return 0
+	}
+	return max(0, time.Until(l.until))
+}
 
 // outgrow ends a call whose keeper goes on lacking what another in its reach holds, as when its disk is full.
 func (l *depotLink) outgrow(ctx context.Context, untried bool) {
