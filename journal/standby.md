@@ -1,8 +1,9 @@
 # The standby: getting back in with no other device on
 
 A laptop is stolen on a trip, and the desktop is off at home. The helpdesk can evict the laptop, but a join needs a running member, so the new laptop has nothing until its owner is home.
-Someone with one device loses everything. A design for this had been read twice and had never run, so it was modelled first, in `test/model/standby`. **None of it is built.**
+Someone with one device loses everything. A design for this had been read twice and had never run, so it was modelled first, in `test/model/standby`.
 This page has the rules as the model and a further reading against the product left them, and what each replaced.
+What building them showed is in [the log and the device](rescue-device.md) and [the keepers](rescue-keepers.md).
 
 ## Getting back in
 
@@ -16,6 +17,7 @@ This page has the rules as the model and a further reading against the product l
    - The standby and the owner key of its join are live, and the user is not suspended.
 3. **The standby admits the machine, and stays.** The machine lists the devices, those that have left too, and evicts the ones that the user calls lost.
    Any eviction for a loss also takes each key that the lost device has admitted since, directly or not, be it a standby. Such a key shows that the phrase is known, so a new one follows.
+   A standby is dated by the keepers. A device has only the date in its join, which a thief chooses.
    A standby that was made since the loss admits the machine only if no other can.
 4. **A circle with a live standby has not ended,** though it has no member.
 5. **A new phrase evicts every standby,** and makes one. Offboarding evicts them all, and erases their inventories.
@@ -61,7 +63,7 @@ An inventory is one device's headers and firm marks, with some content, deposite
 | | 9. Each save on a device that survives opens in the end. |
 | | 10. What a rescued machine has yet to fetch is still there when it next can. |
 
-The first world runs on the product's own log. Its thief signs any record on any log that he has seen, offers it with each key that he has, and asks every keeper for every piece after each step.
+The first world runs on the product's own log, with its state for standbys. Its thief signs any record on any log that he has seen, offers it with each key that he has, and asks every keeper for every piece after each step.
 A schedule there has up to 16 steps, and one of inventories up to 30. The tests play 300 of each and 35 mutants, in about 6 CPU seconds. Sweeps of 72,000 and of 2,000,000 passed.
 
 ## Rules of the design that failed
@@ -117,7 +119,7 @@ These were found on paper, and have no mutant:
 
 | Fact | Where | What 0.3.1 does |
 |---|---|---|
-| A standby | A join with a negative time | Takes it for a member that never calls, and expects wraps for it. So such a device exchanges only logs in that circle, and `standby on` refuses while a member or a keeper runs it. An old admin's tool lists it as a device. |
+| A standby | A join with a negative time | Takes it for a member that never calls, and expects wraps for it. So such a device exchanges only logs in that circle, and `standby on` refuses while a keeper runs it, or a member may. An old admin's tool lists it as a device. |
 | Its chunk secret | A last field of the ticket, under a key from the standby's seed. A second HPKE seal would pass the ticket's 2 KiB. | Is sent none |
 | Requests, approvals and pieces | New messages of the hubs' protocol. They stay out of the dossier, whose encoding is fixed. | Refuses them |
 | The policy | A new kind of notice | Keeps it, and passes it on |
@@ -140,7 +142,8 @@ The order of building is the log, the keepers, and the commands with the console
 - Checkpoints. What one with two signatures vouches for is firm, so rule 11 covers only later versions.
 - The order of a program's changes, pins, caches, the age of files, and ordinary parcels. A change that is unsynced and too large to keep is not listed, and the user must be told of it.
 - Of units, only that a state is kept whole or not at all, and that each change rests on the last. Two inventories may have states that were made apart. A unit that is absent at a rescued machine must not be taken for one that has failed its seal.
-- That a standby changes no count of copies, wait or verdict. That needs the simulator, with a twin circle.
+- That a standby changes no count of copies, wait or verdict. The simulator checks that, with a twin circle.
+- A thief who backdates a device's join. The model knows when each key was admitted, and the product only when a standby was.
 
 ## Limits
 
