@@ -46,6 +46,8 @@ The refusal is the same for an unknown user, and nothing of the circle but its i
 
 - **Words would work as they do for an unlock.** There the home asks in rounds, so both keepers are satisfied in the same one. A rescue holds a connection to each, at its own pace. The first to be satisfied gave its piece and no word, and the second waited for ever.
   The pieces now come with a word, and a keeper that has gone by words is asked until the rescue ends. A word for a rescue names a digest in place of a device, so that it serves no unlock of that machine.
+- **Two keepers' refusals would be final.** A test failed once in 40 runs: the standby's join had reached one keeper, and the other two, having asked each other, said that there was none. The machine now bears with them while its patience lasts, if the third holds its request.
+- **A member's log would fit in a hello.** Some 35 joins outgrow it, and `standby on` then failed for good. Such a log is now left out, since the hubs have it.
 - **The depot would ask whether a piece had been released to a key.** The machine then had to wait for the third keeper too. The log already says that a standby admitted the key, so the question and the wait went.
 - **The date of a share would stay with its keepers.** A rescue goes by it to tell a thief's standby, and emptying each keeper in turn lost it. A keeper that is given its piece again now copies it, with the approvals. If all lose it at once, it is unknown.
 - **A restored piece would be unproven,** as a device's is until its owner consents. No consent ever comes for a standby, so it could not have mended another. Each rescue has the owner's signature anyway.

@@ -172,7 +172,9 @@ func askAs[T any](t *testing.T, c *appointee, to *hubtest.Hub, m wire.Message) (
 func (l *loss) expectRescue() *machine {
 	l.t.Helper()
 	m := l.ask(l.request())
-	l.o.Check(l.desk.approve(m))
+	if err := l.desk.approve(m); err != nil {
+		l.t.Fatalf("the helpdesk is told %v, and the machine %v, after %+v", err, m.result(), m.progress.Load())
+	}
 	m.expectShare()
 	return m
 }
@@ -479,5 +481,25 @@ func TestAKeeperThatMissedTheStandbysEvictionGivesNothing(t *testing.T) {
 		o.Start(l.laptop)
 		o.Check(l.desk.tell(t, o.Hubs[0], l.desk.approval(m, time.Now())))
 		m.expectRefusal(unlock.ErrNoStandby)
+	})
+}
+
+func TestAMachineBearsWithKeepersThatHaveYetToHearOfTheStandby(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		l := lose(t, o)
+		o.Check(l.laptop.Evict(&hubtest.Device{ID: l.standby.Home.Device}))
+		l.standby = must.Get(l.laptop.MakeStandby(t.Context(), o.Host("laptop")))
+		kept := o.Ranked(l.laptop)
+		o.Cut(kept[0].Host, kept[1].Host, kept[2].Host)
+		o.Cut("laptop", kept[1].Host, kept[2].Host)
+		o.Start(l.laptop)
+		o.Check(l.laptop.Flush(t.Context()))
+		r := l.request()
+		r.Patience = time.Minute
+		m := l.ask(r)
+		o.Heal()
+		o.Pass(15 * time.Second)
+		o.Check(l.desk.approve(m))
+		m.expectShare()
 	})
 }

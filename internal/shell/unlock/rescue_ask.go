@@ -206,7 +206,7 @@ func hopeless(errs []error, given, keepers, needed int, impatient bool) error {
 		}
 	}
 	switch {
-	case keepers-refusing < needed:
+	case keepers-refusing < needed && (impatient || given+len(errs) == keepers): // One that holds the request may have news for the rest.
 		return last
 	case given == keepers || impatient && (keepers-refusing-lacking < needed || given+refusing+lacking == keepers):
 		return ErrNoPieces
