@@ -1,4 +1,4 @@
-// Package standby checks in the abstract how a new laptop gets into a circle whose devices are all lost or off. The product has no rescue yet.
+// Package standby checks in the abstract how a new laptop gets into a circle whose devices are all lost or off.
 // It plays seeded schedules, and requires that each way of breaking a rule fails.
 //
 // There are two worlds. One has three keepers, a helpdesk and a thief, on the product's own membership log. The other has the

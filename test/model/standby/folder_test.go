@@ -52,8 +52,8 @@ type device struct {
 	due set
 	// saved has its own changes since it was last put back from a backup.
 	saved set
-	// filled says that it lists the folder.
-	filled bool
+	// filled says that it lists the folder, and rescued that a standby has admitted it.
+	filled, rescued bool
 	// behind says that its inventories end with parcels that it does not remember writing.
 	behind bool
 	// These are times, or zero.
@@ -179,8 +179,9 @@ func (w *inventoryWorld) review(d *device) {
 	for i := range d.promises {
 		d.promises[i].headers &^= d.believed &^ d.firm &^ w.whole(d.holdings)
 	}
-	d.firm |= d.believed & w.whole(d.holdings)
-	d.believed = 0
+	if d.believed &= w.whole(d.holdings); len(w.members()) == 1 { // With company, only a second copy makes a version firm.
+		d.firm |= d.believed
+	}
 }
 
 func (w *inventoryWorld) stolenMember() bool {

@@ -9,9 +9,11 @@ type addition struct {
 	at int
 	holdings
 	keeps set
+	// fetching says that its author has yet to fetch from some inventory.
+	fetching bool
 }
 
-func (a addition) same(b addition) bool { return a.holdings == b.holdings && a.keeps == b.keeps }
+func (a addition) same(b addition) bool { a.at = b.at; return a == b }
 
 type inventory struct {
 	author          *device
@@ -60,7 +62,7 @@ func (w *inventoryWorld) expire() {
 			case i.author.removed != 0 && w.broken != "the-removed-replace":
 				return false
 			case old.author.removed != 0 && i.author != old.author:
-				return w.now >= old.author.removed+30*day && i.complete > old.author.removed && !w.isAwaited(old)
+				return w.now >= old.author.removed+30*day && i.complete > old.author.removed && !slices.ContainsFunc(w.members(), w.mayBeFetching)
 			}
 			return (i.author == old.author || w.broken == "anyones-replaces") && i.begun > old.begun && i.complete >= old.last().at
 		}
@@ -71,10 +73,13 @@ func (w *inventoryWorld) expire() {
 	w.depot = kept
 }
 
-// isAwaited reports whether a member that has taken a removed device's inventory has yet to sign for its content.
-func (w *inventoryWorld) isAwaited(i *inventory) bool {
-	fetching := func(d *device) bool { return d.due&i.upTo(w.now).chunks != 0 }
-	return slices.ContainsFunc(w.members(), fetching) && w.broken != "names-release-the-content"
+// mayBeFetching goes by a member's own inventory, since the depot does not record who has taken what.
+func (w *inventoryWorld) mayBeFetching(d *device) bool {
+	fetching := d.rescued
+	for _, i := range those(w.depot, func(i *inventory) bool { return i.author == d && i.complete != 0 }) {
+		fetching = i.last().fetching
+	}
+	return fetching && w.broken != "names-release-the-content"
 }
 
 // fetch ends a rescue that has taken only the names so far.
@@ -88,7 +93,7 @@ func (w *inventoryWorld) fetch(d *device) {
 // choose returns what a device would add now. Small files go first, then the newest, and then
 // the versions that it has kept so far of the files that do not fit.
 func (w *inventoryWorld) choose(d *device, kept set) addition {
-	a := addition{at: w.now, holdings: holdings{headers: d.headers, firm: d.firm | d.believed}}
+	a := addition{at: w.now, holdings: holdings{headers: d.headers, firm: d.firm | d.believed}, fetching: d.due != 0}
 	files := slices.Collect((w.current(d) & w.whole(d.holdings)).each)
 	slices.Reverse(files)
 	isSmall := func(v int) bool { return w.sizeOf(w.versions[v].chunks) < quota/64 }
@@ -139,7 +144,7 @@ func (w *inventoryWorld) tend(d *device, short bool) {
 	if sound != nil && d.behind && w.broken != "a-restored-device-begins-afresh" {
 		w.believe(d, sound.upTo(w.now))
 	}
-	if fresh != nil && d.behind && w.broken != "a-restored-device-goes-on" {
+	if fresh != nil && d.behind && fresh.upTo(w.now).headers&^d.headers != 0 && w.broken != "a-restored-device-goes-on" {
 		w.depot, fresh = those(w.depot, func(i *inventory) bool { return i != fresh }), nil
 	}
 	d.behind = false

@@ -129,7 +129,7 @@ func (w *inventoryWorld) evictLost() {
 func (w *inventoryWorld) rescue(s step) {
 	w.evictLost()
 	machine, late := w.newDevice("replacement"), s.b%5 == 0
-	if s.a%5 == 0 {
+	if machine.rescued = true; s.a%5 == 0 {
 		w.tell("the rescue of %s ends after the join", machine.name)
 		return
 	}
