@@ -74,6 +74,7 @@ func (r *Replica) noteMembers() {
 
 func (r *Replica) saveMembers() {
 	r.saveDepotMemory()
+	r.saveInventories()
 	for _, p := range r.book.Peers {
 		if m := r.depot.members[p.ID]; m != nil {
 			r.archive.rows.Put(memberRow(p.ID), m.Append(nil))

@@ -50,6 +50,12 @@
 //	depot_hear.go     the author wakes, and reads the report: synced
 //	depot_left.go     or the author has been removed, and its parcels wait for the user
 //
+// For a rescue, as package inventory decides:
+//
+//	depot_inventory.go       the device keeps its names in the depot, and depot_inventory_keep.go some content
+//	depot_inventory_take.go  a new machine takes them
+//	believe.go               their marks count there, until it knows better
+//
 // An eviction goes:
 //
 //	membership.go  write the log, end every flow, reset links with unsent wraps

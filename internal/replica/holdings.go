@@ -22,7 +22,11 @@ type sums struct{ r *Replica }
 func (s sums) Forked() causal.Set                  { return s.r.archive.forked() }
 func (s sums) Undurable() causal.Set               { return s.r.committer.undurable() }
 func (s sums) Leaving() causal.Set                 { return s.r.fence.Leaving() }
-func (s sums) Fetching() causal.Set                { return s.r.wants.fetcher.Dots().Union(s.r.depot.offered()) }
+func (s sums) Unproven() causal.Set                { return s.r.unproven() }
 func (s sums) Lacking() causal.Set                 { return s.r.wants.lacking() }
 func (s sums) Offered(among causal.Set) causal.Set { return s.r.peers.offered(among) }
 func (s sums) History() causal.Set                 { return s.r.archive.history() }
+
+func (s sums) Fetching() causal.Set {
+	return s.r.wants.fetcher.Dots().Union(s.r.depot.offered()).Union(s.r.stillDue())
+}

@@ -34,6 +34,16 @@ func Held(r *Replica) causal.Set {
 	return slices.Clone(r.book.Content)
 }
 
+// Inventoried returns the versions whose contents the device's inventory keeps.
+func Inventoried(r *Replica) causal.Set {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if sound, _ := r.inventories.own.Current(); sound != nil {
+		return slices.Clone(sound.Kept)
+	}
+	return nil
+}
+
 // Inspect reads v's envelope from the disk.
 func (r *Replica) Inspect(v *folder.Version) (Inspection, error) {
 	r.mu.Lock()

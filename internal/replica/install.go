@@ -114,7 +114,7 @@ func (c *checkpoints) remove(versions ...*folder.Version) {
 // an earlier run has begun to install them.
 func (c *checkpoints) due() bool {
 	r := c.r
-	return !r.catchUp.Partial && r.puller.from == nil || r.archive.staging() && (len(r.archive.doomed()) == 0 || len(c.Doomed) == 0)
+	return !r.catchUp.Partial && r.puller.from == nil && !r.inventories.taking || r.archive.staging() && (len(r.archive.doomed()) == 0 || len(c.Doomed) == 0)
 }
 
 // finish gives effect to the checkpoints, if they are due. Their file says so first, since what

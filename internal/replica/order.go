@@ -113,7 +113,7 @@ func (w *wants) fillLarge(dots causal.Set, room int) bool {
 func (w *wants) notJustHistory(f *supplier) (dots causal.Set) {
 	r, offered := w.r, w.r.affordable(w.History).Intersect(f.report.Content)
 	if s := r.depot.session; s != nil {
-		dots = offered.Intersect(s.recovering)
+		dots = offered.Intersect(s.recovering.Union(r.record.Taken.Due))
 	}
 	if waiting := offered.Intersect(r.archive.tree.Waiting); len(waiting) > 0 && len(w.coming()) == 0 {
 		dots = dots.Union(waiting.Minus(r.archive.tree.Ancestors(waiting)))

@@ -158,6 +158,7 @@ type Replica struct {
 	record      record
 	attic       attics
 	depot       depot
+	inventories inventories
 }
 
 // Create starts the store of a new circle's first device, which is complete

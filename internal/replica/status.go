@@ -31,6 +31,7 @@ type Status struct {
 	// Arriving and ArrivingChanges count those of the rest that this device is storing as a second copy.
 	Arriving, ArrivingChanges int
 	Depot                     DepotStatus
+	Inventory                 InventoryStatus
 	Headway                   Headway
 	// TooLarge names the file among them, if any, of a Depot.Refusal of that type.
 	TooLarge []string
@@ -159,8 +160,9 @@ func (r *Replica) status() Status {
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
 	s.Depot.Waiting = r.backlog(thin.Minus(deposited).Minus(arriving))
 	s.Headway = Headway{r.sending(s.Depot.Waiting), r.fetching(incoming)}
+	s.Inventory = r.inventoryStatus()
 	s.Traces = maps.Clone(r.depot.traces)
-	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Len()
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Minus(a.firm.Leaning()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
 	untried := a.tree.Waiting.Minus(a.firm.Waived()).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(incoming).Minus(r.cache.parked)

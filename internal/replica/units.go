@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"path"
@@ -19,7 +20,7 @@ func (a *author) writeStamped(p pen, by order.Program, drafts []folder.Draft) (*
 	r := a.r
 	author := folder.Author{Device: r.self, Rand: r.cfg.Rand, Bulk: p == bulkPen}
 	drafts, err := r.archive.tree.Stamp(drafts, author)
-	if err != nil {
+	if err = cmp.Or(err, r.unitErr(drafts)); err != nil {
 		return new(Receipt), err
 	}
 	receipt, err := a.writeAll(p, by, drafts)
@@ -99,6 +100,10 @@ func (rc *reconciler) tendUnits() error {
 	for again := true; again && r.health.writable() == nil; {
 		again = false
 		for _, id := range tree.UnitsToReview() {
+			if r.lacksOfUnit(id, func() { r.mu.Pace() }) {
+				r.alarms[Reconcile].Hopeful = true
+				continue
+			}
 			drafts, later, err := tree.UnitChore(id, r.caretaker())
 			if later {
 				r.alarms[Reconcile].Later()

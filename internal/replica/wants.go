@@ -142,6 +142,7 @@ func (w *wants) arrived(d causal.Dot, commit lane.Lane) {
 	r := w.r
 	w.Unqueue(d)
 	w.demanded.Remove(d)
+	r.noteFetched()
 	if v := r.archive.tree.Get(d); v != nil && (v.Kind != folder.Stub || v.Strike) {
 		r.committer.hold(v, commit)
 		w.recheckMoves(v)

@@ -41,7 +41,7 @@ func (d depositor) endedIn(log *circle.Log, kind circle.Kind) bool {
 // checkCollected is called with a header that has come from a depot unasked.
 func (p *process) checkCollected(dot causal.Dot) {
 	p.w.counts["version collected"]++
-	if !slices.ContainsFunc(p.w.depots.depositors[dot], func(d depositor) bool { return !d.removedIn(p.seen) }) {
+	if p.taking == nil && !p.hasInventoried(dot) && !slices.ContainsFunc(p.w.depots.depositors[dot], func(d depositor) bool { return !d.removedIn(p.seen) }) {
 		p.w.fail(Sealed, "%v has admitted %v, which only removed devices have deposited", p.device, dot)
 	}
 }
@@ -53,6 +53,9 @@ func (v *visit) checkDeposit(f parcel.Frame) {
 		v.w.fail(Running, "%v sent its depot a %T while it was paused", v.device, f)
 	}
 	if !ok {
+		return
+	} else if v.w.isInventory((*parcel.Sealed)(d)) {
+		v.checkAddition((*parcel.Sealed)(d))
 		return
 	} else if v.stolen == nil {
 		if v.w.depots.usedAt = v.w.now; !isNote((*parcel.Sealed)(d)) {
@@ -76,7 +79,10 @@ func (v *visit) checkServed(f parcel.Frame) {
 }
 
 func (w *world) checkSlipsErased(k *keeper) {
-	if slices.ContainsFunc(k.Holders(), func(t depot.Tenure) bool { return !k.log.Live(t.Device) }) {
+	if slices.ContainsFunc(k.Holders(), func(t depot.Tenure) bool {
+		d, _ := k.log.Device(t.Device)
+		return !k.log.Live(t.Device) && !d.Standby
+	}) {
 		w.fail(Rewrapped, "a depot keeps a slip for a device whose removal it has seen")
 	}
 }
@@ -184,7 +190,9 @@ func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)
 		return false
 	}
 	var why excuse
-	if have := stockOf(survivors); !w.showsIn(s, have) {
+	if !slices.ContainsFunc(survivors, func(d *device) bool { return s.deposit.log.Live(d.id()) }) {
+		why = nobodyToCollect
+	} else if have := stockOf(survivors); !w.showsIn(s, have) {
 		why = w.whyUndeposited(s, w.gapOf(s.versions, have), survivors)
 	} else {
 		why = w.whyBytesLost(s, survivors)
@@ -293,7 +301,7 @@ func (w *world) drainAwake() {
 func (w *world) checkEmpty() *problem {
 	for _, k := range w.depots.keepers {
 		for _, s := range k.Parcels() {
-			if n := w.depots.hoard.find(s.ID); !isNote(w.depots.hoard.parcels[n]) {
+			if n := w.depots.hoard.find(s.ID); !isNote(w.depots.hoard.parcels[n]) && !w.isInventory(s) {
 				label, _ := w.unseal(w.depots.hoard.parcels[n])
 				return problemf(Running, "parcel #%d never leaves the depot: %s", n, describeLabel(label))
 			}

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/depot"
+	"lockbox/internal/rules/parcel"
 )
 
 // depots is the hub's part in holding parcels. It runs the rules that ship, in memory.
@@ -30,6 +31,10 @@ type depots struct {
 	tight bool
 	// mended is set once the faults have ended.
 	mended bool
+	// inventories is the quota for those.
+	inventories int64
+	// kept has what an inventory keeps as of each of its parcels.
+	kept map[parcel.ID]causal.Set
 }
 
 // A keeper is one hub's depot.
@@ -45,7 +50,10 @@ type keeper struct {
 // openDepots gives an enrolled circle one keeper or two.
 func (w *world) openDepots() {
 	w.counts["circle with a depot"]++
-	w.depots = &depots{hoard: newHoard(), depositors: map[causal.Dot][]depositor{}}
+	w.depots = &depots{hoard: newHoard(), depositors: map[causal.Dot][]depositor{}, kept: map[parcel.ID]causal.Set{}}
+	if w.stocked {
+		w.depots.inventories = pick(w, []int64{scantInventories, depot.DefaultInventories})
+	}
 	for range 1 + w.rng.IntN(2) {
 		k := &keeper{log: w.hub.log}
 		w.depots.keepers = append(w.depots.keepers, k)
@@ -84,7 +92,9 @@ func (w *world) restartKeeper(k *keeper, disk *depot.Memory) {
 	for _, v := range w.visits(k) {
 		v.hangUp()
 	}
-	k.Memory = disk
+	if k.Memory = disk; w.hasInventories() {
+		k.SetInventories(w.depots.inventories)
+	}
 	k.Changed = func() {
 		for _, v := range w.visits(k) {
 			v.serve()

@@ -112,6 +112,9 @@ func (w *world) checkSettled() *problem {
 	if p := w.checkDepots(survivors); p != nil {
 		return p
 	}
+	if p := w.checkBeliefs(survivors); p != nil {
+		return p
+	}
 	for _, d := range survivors {
 		if p := checkStatus(d); p != nil {
 			return p

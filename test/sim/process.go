@@ -52,6 +52,11 @@ type device struct {
 	thrift
 	// indexed are synced saves that its index is known to name: see takeStock.
 	indexed []*save
+	// taking, unless nil, is a rescue's work that is due at each start. taken is its result.
+	taking *taking
+	taken  replica.Taken
+	// pledged is what it has last said of its inventory, since a rescue was last held to that.
+	pledged *pledge
 }
 
 func (d *device) id() circle.DeviceID { return circle.IDOf(d.key) }
@@ -224,6 +229,7 @@ func (w *world) start(d *device) {
 	}
 	p.applyThrift()
 	p.redial(0)
+	p.take()
 }
 
 func (p *process) wake(job replica.Job) {

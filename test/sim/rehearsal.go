@@ -20,7 +20,7 @@ func (w *world) rehearse(members []*device) *world {
 	r.rehearsal, r.now, r.members, r.hub = true, w.now, w.members, &hub{w.hub.log}
 	r.ledger.texts = w.ledger.texts
 	r.climate = climate{latency: ms, jobDelay: ms, rewrapDelay: ms, downtime: ms}
-	r.depots = &depots{hoard: newHoard(), depositors: map[causal.Dot][]depositor{}, runs: w.depots.runs}
+	r.depots = &depots{hoard: newHoard(), depositors: map[causal.Dot][]depositor{}, runs: w.depots.runs, inventories: w.depots.inventories}
 	k := &keeper{log: r.hub.log}
 	r.depots.keepers = []*keeper{k}
 	r.restartKeeper(k, w.depots.keepers[0].Copy(r.depots.nextRun()))

@@ -10,6 +10,7 @@
 //	script.go                       what happens, with saves.go, edits.go, reads.go,
 //	                                members.go, faults.go, pauses.go, loss.go, thief.go and epilogue.go
 //	standby.go                      rescues, which one scene adds to such a script
+//	inventories.go                  what a rescue takes, with inventories_checks.go
 //	scenes.go, stage.go             written scripts, and the words that they use
 //	pairs.go                        a circle whose members meet only two at a time
 //	depot.go, visit.go              the hub's depots and sessions with them, with lying_hub.go
@@ -123,7 +124,7 @@ func Run(s Schedule, trace io.Writer) Result {
 // playOrdinary founds a circle, and plays a random script with some more actions. Those need an organisation.
 func (w *world) playOrdinary(more []action) {
 	w.found(2+w.rng.IntN(maxFounders-1), w.oneIn(2) || more != nil)
-	if w.hub != nil && !w.oneIn(3) {
+	if w.hub != nil && (!w.oneIn(3) || w.stocked) {
 		w.openDepots()
 		if w.oneIn(3) {
 			w.keepApart()

@@ -22,6 +22,8 @@ type scene struct {
 	script  func(stage)
 	// rescues has it play an ordinary random schedule instead, with a standby and rescueActions.
 	rescues bool
+	// inventories gives the circle a standby, and the depots room for its inventories.
+	inventories bool
 }
 
 // Scenes returns the names of the written scenes.
@@ -30,13 +32,15 @@ func Scenes() []string { return slices.Sorted(maps.Keys(scenes)) }
 // perform plays a scene, with all the checks of a random schedule. The devices
 // keep history for a minute, and device 0 must keep its disk.
 func (w *world) perform(s scene) {
-	if s.rescues {
-		w.standby = true
+	if w.standby, w.stocked = w.standby || s.rescues || s.inventories, s.inventories; s.rescues {
 		w.playOrdinary(rescueActions)
+		w.checkLastRescue()
 		return
 	}
 	w.setStage(s)
-	s.script(stage{w})
+	if s.script(stage{w}); s.inventories { // It has settled.
+		return
+	}
 	w.run(10 * time.Second)
 	w.settle()
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
@@ -61,13 +62,17 @@ func (w *world) rescue() {
 	d.joinedAt = w.ledger.tick()
 	d.tenure[0]++
 	w.note(d, "rescue")
-	join := must.Get(log.Join(d.id(), "d"+d.id().String()[:4], d.kems[0].PublicKey().Bytes(), by.ID, org.KeyOf(owner)))
-	log = must.Get(log.Add(join, d.key, by.Sign, owner))
+	log = w.joinedBy(by, log, d)
+	before := map[circle.DeviceID]time.Time{}
 	if lost != nil && !w.oneIn(3) {
 		w.note(lost, "evict", "by", d)
 		eviction := must.Get(log.Evict(lost.id(), d.id(), org.KeyOf(owner)))
 		log = must.Get(log.Add(eviction, d.key, owner))
 		w.maybeStolen(lost, eviction.ID())
+		before[lost.id()] = genesis.Add(w.now)
+	}
+	if w.hasInventories() {
+		d.taking = &taking{by, before}
 	}
 	must.Get(0, replica.Join(d.disk.Mount(), d.tenure, log))
 	if w.oneIn(2) { // Otherwise the command is cut short, and the hub hears from the device.

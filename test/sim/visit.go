@@ -78,10 +78,10 @@ func (v *visit) hangUp() {
 	}
 }
 
-// call is process.do for the session, which may install a checkpoint on its urgent lane.
+// call is process.do for the session, which may install a checkpoint on its urgent lane, or from an inventory.
 func (v *visit) call(l lane.Lane, f func()) {
 	holds := claim(0)
-	if l == lane.Urgent && (v.w.climate.checkpointAfter > 0 || v.w.rehearsal) { // A rehearsal inherits checkpoints.
+	if (l == lane.Urgent || v.w.hasInventories()) && (v.w.climate.checkpointAfter > 0 || v.w.rehearsal) { // A rehearsal inherits checkpoints.
 		holds = claimStore
 	}
 	v.do(0, holds, func() {
@@ -226,6 +226,9 @@ func (w *world) describeDepotFrame(f parcel.Frame) string {
 	h := &w.depots.hoard
 	switch f := f.(type) {
 	case *parcel.Deposit:
+		if l := w.inventoryLabel((*parcel.Sealed)(f)); l != nil {
+			return fmt.Sprintf("deposit #%d chunks=%d inventory %+v", len(h.parcels), len(f.Chunks), *l)
+		}
 		label, _ := w.unseal((*parcel.Sealed)(f))
 		return fmt.Sprintf("deposit #%d chunks=%d %s%s", len(h.parcels), len(f.Chunks), describeLabel(label), describeMarks(h.marksOf((*parcel.Sealed)(f))))
 	case *parcel.Held:

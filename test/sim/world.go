@@ -34,6 +34,8 @@ type world struct {
 	settling bool
 	// rehearsal is set in a world that only tries what would become of another: see rehearse.
 	rehearsal bool
+	// stocked is set if there are depots, and they take inventories.
+	stocked bool
 	// apart keeps the devices from reaching each other.
 	apart bool
 	// stirred is when the sides, the clock, an epoch or a free disk last changed, or a pause ended.

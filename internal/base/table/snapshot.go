@@ -83,7 +83,10 @@ func (t *Table) load(manifest []byte) ([]byte, error) {
 }
 
 // Discard makes the next Open find no snapshot.
-func (t *Table) Discard() error { return disk.Remove(t.cfg.Disk, t.cfg.Path+manifestSuffix) }
+func (t *Table) Discard() error { return t.cfg.Discard() }
+
+// Discard does the same for a table that is not open.
+func (c Config) Discard() error { return disk.Remove(c.Disk, c.Path+manifestSuffix) }
 
 func (t *Table) removeUnused() error {
 	dir := path.Dir(t.cfg.Path)

@@ -37,9 +37,12 @@ func (a *account) follow() {
 	allowed := d.hub.Quota(log)
 	quota := allowed
 	b.Headroom, b.Elsewhere = 0, 0
+	b.Inventories, b.Closed = d.hub.Inventories(log)
 	if !d.packs.Drains() {
 		capacity, beyond := d.capacity(now)
 		room := capacity - (d.used.Load() - a.used)
+		b.Inventories = min(b.Inventories, max(rounded(room/4), 1))
+		room -= b.InventoryBytes()
 		quota = min(allowed, max(rounded(room), 1)) // Zero would say that it is off.
 		b.Headroom = max(0, min(allowed, rounded(room+beyond))-quota)
 	}

@@ -67,6 +67,17 @@ func (h depotHost) Quota(log *circle.Log) int64 {
 	return h.register.Quota("")
 }
 
+func (h depotHost) Inventories(log *circle.Log) (quota int64, closed bool) {
+	if h.personal != nil || log.Enrolment() == nil {
+		return 0, false
+	} else if h.closed(log) != nil {
+		return 0, true
+	} else if n := h.register.Rescuing(); n.AllowsRescue() {
+		return n.DepotSize, false
+	}
+	return 0, false
+}
+
 func (h depotHost) Reaches(key org.Key) bool {
 	l := h.peers.roster.Load().link(key)
 	return l != nil && l.answers() && !l.overdue()

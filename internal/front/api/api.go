@@ -42,6 +42,7 @@ type Status struct {
 	// Arriving is the part of Unsynced that another member has, and that this device is still storing.
 	Arriving        int `json:"arriving"`
 	arrivingChanges int
+	inventoried     bool // the hubs keep some of its files for a rescue
 	// Depot is DepotReady or another of those states. It is empty with no hub, or no other member.
 	Depot string     `json:"depot,omitempty"`
 	Left  []LeftWork `json:"left,omitempty"`

@@ -3,8 +3,10 @@ package api
 import (
 	"context"
 	"net/http"
+	"time"
 
 	"lockbox/internal/base/text"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/shell/device"
 )
@@ -18,13 +20,23 @@ type Rescue struct {
 	Pieces  int    `json:"pieces"`            // keepers that hold a piece of that key's share
 	// AwaitsFolder says that this device has been rescued, and has yet to be given the folder.
 	AwaitsFolder bool `json:"awaits_folder,omitempty"`
+	// Inventoried is when the hubs last had all the names that this device has, and Kept counts the files whose
+	// content they keep for it.
+	Inventoried time.Time `json:"inventoried,omitzero"`
+	Kept        int       `json:"kept"`
+	// Fetching counts the files that this device has yet to get from what the hubs have kept.
+	Fetching int `json:"fetching,omitempty"`
 }
 
 func (r *Rescue) String() string {
 	if !r.Works {
 		return "would not work: " + r.Why
 	}
-	return "would work, with your owner phrase and the helpdesk's approval. The files then come from another member"
+	const works = "would work, with your owner phrase and the helpdesk's approval. "
+	if r.Inventoried.IsZero() {
+		return works + "The hubs keep no files of this device's yet"
+	}
+	return works + "The hubs keep the folder's names, and the content of " + text.Count(r.Kept, "file")
 }
 
 // HasFolder is Serving, but for a device that has been rescued and still waits for the folder.
@@ -40,12 +52,29 @@ func (s *Status) addRescue(known device.Safety) {
 	if r.Standby != (circle.DeviceID{}) {
 		s.Rescue.Standby = r.Standby.String()
 	}
+	s.addInventory(known.Inventory)
 	switch {
 	case r.AwaitsFolder && len(s.Members) > 1:
 		s.Notes = append(s.Notes, "This device has been rescued, and gets the folder once another member has been on. If none can be, `lockbox rescue --empty` goes on without it.")
 	case r.AwaitsFolder:
 		s.Problems = append(s.Problems, "This device has been rescued, and has no folder yet. To take what the hubs keep of a lost device, run the rescue again, and say when you last had it. "+
 			"Otherwise `lockbox rescue --empty` goes on without it.")
+	}
+}
+
+func (s *Status) addInventory(in replica.InventoryStatus) {
+	s.Rescue.Inventoried, s.Rescue.Kept, s.Rescue.Fetching = in.At, in.Kept, in.Fetching
+	if in.Refusal != nil {
+		s.Notes = append(s.Notes, "A rescue would lack this device's latest work: "+text.OfError(in.Refusal)+".")
+	}
+	switch {
+	case in.Recanted > 0:
+		s.Problems = append(s.Problems, "Only the lost devices had the latest version of "+text.Count(in.Recanted, "file")+
+			". Stop this device and start it again, to go back to what your devices do have.")
+	case in.Fetching > 0:
+		s.Notes = append(s.Notes, "This device is fetching "+text.Count(in.Fetching, "file")+" that the hubs have kept for a rescue.")
+	case in.Believed > 0 && len(s.Members) > 1:
+		s.Notes = append(s.Notes, "The hubs have not kept "+text.Count(in.Believed, "file")+" that this device lists. They come once another member has been on.")
 	}
 }
 

@@ -24,6 +24,7 @@ const longSilence = 7 * 24 * time.Hour
 // and from what the device knows of the others.
 func (s *Status) judge(known device.Safety, now time.Time) {
 	s.Problems, s.Notes = []string{}, []string{}
+	s.inventoried = !known.Inventory.At.IsZero()
 	s.addDrafts(known)
 	if !s.Serving() {
 		kept := "Its files are kept"
@@ -44,7 +45,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Problems = append(s.Problems, "Two machines are running as "+label(known, id)+": its home has been copied. They sync in turns, and count as one copy. "+
 			"If both are yours, stop one, move its home away and join it as a new device. If not, evict "+label(known, id)+".")
 	}
-	if known.LostSaves > 0 {
+	if known.LostSaves > 0 && known.Log.Rescued(known.Device) {
+		s.Problems = append(s.Problems, "Lost with this or an earlier device: "+text.Count(known.LostSaves, "save")+", so an earlier version shows, or no file. `lockbox verify` says which.")
+	} else if known.LostSaves > 0 {
 		s.Problems = append(s.Problems, "This device has lost "+text.Count(known.LostSaves, "save")+" that no other had yet, so an earlier version shows, or no file. "+
 			"`lockbox verify` says which.")
 	}
@@ -279,6 +282,8 @@ func (s *Status) whyAbsent(obstacles []string) string {
 
 func (s *Status) whyUnsynced(obstacles []string) string {
 	switch {
+	case len(s.Members) == 1 && s.inventoried:
+		return "What the hubs keep for a rescue is no second copy. Add another device with `lockbox invite`."
 	case len(s.Members) == 1 && (s.HubConnected || s.HubError != ""):
 		return "A hub holds nothing for a single device, since no other could open it. Add a second with `lockbox invite`."
 	case len(s.Members) == 1:

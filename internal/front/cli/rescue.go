@@ -36,6 +36,10 @@ type rescued struct {
 	// Filled says that the device lists the folder, and Passed has the ids of the removed devices whose work was not asked for.
 	Filled bool     `json:"filled"`
 	Passed []string `json:"not_taken,omitempty"`
+	// Files counts those that it lists, and Kept those whose content the hubs have. Damaged says that some of the latest changes may be missing.
+	Files   int  `json:"files"`
+	Kept    int  `json:"kept"`
+	Damaged bool `json:"damaged,omitempty"`
 	// PhraseKnown says that a thief has had the phrase, and PhraseChanged that it has been replaced for that.
 	PhraseKnown   bool `json:"phrase_known,omitempty"`
 	PhraseChanged bool `json:"phrase_changed,omitempty"`
@@ -141,6 +145,7 @@ func describeRescue(done device.Rescued, passed []circle.Device) rescued {
 	r := rescued{
 		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
 		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
+		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged,
 	}
 	for _, d := range done.Evicted {
 		r.Evicted = append(r.Evicted, d.ID.String())
@@ -164,10 +169,17 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 	if done.NoStandby != nil {
 		e.printf("%s", api.NoStandby(done.NoStandby))
 	}
-	if done.Filled {
-		e.printf("It lists the folder. Once it runs it fetches the files that the hubs keep, and the rest when another member is on.")
-	} else {
+	switch taken := done.Taken; {
+	case !done.Filled:
 		e.printf("It has no folder yet, and gets that once another member has been on.")
+	case taken.Kept == taken.Files:
+		e.printf("It lists %s, and fetches them from the hubs once it runs.", text.Count(taken.Files, "file"))
+	default:
+		e.printf("It lists %s, and fetches %d of them from the hubs once it runs. The rest can come only from another member: any that none has leave the folder, and `lockbox verify` names them.",
+			text.Count(taken.Files, "file"), taken.Kept)
+	}
+	if done.Taken.Damaged {
+		e.printf("Some of what the hubs keep is damaged, so the latest changes may be missing. Running this again today, before you start the device, may find them at another hub.")
 	}
 	for _, d := range passed {
 		e.printf("Nothing was taken from %s. For its work, run this again today with `--before %s=TIME`, before you start the device.", d.Name, text.ShortID(d.ID.String()))

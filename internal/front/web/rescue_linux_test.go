@@ -84,7 +84,7 @@ func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
 	b.sees("fresh " + hostile + " is ready")
 	helpdesk.sees("came in by a rescue", "Approved by desk")
 	b.press("Go to the overview")
-	b.press("Go on without it")
+	wantContent(t, fresh, "thesis", "chapter one")
 	w.WriteFile("ada/Lockbox/note", "hello")
 	wantContent(t, fresh, "note", "hello")
 	b.sees("would work")

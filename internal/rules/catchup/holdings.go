@@ -46,6 +46,8 @@ type Sums interface {
 	Lacking() causal.Set
 	// Offered returns those of some versions whose content a peer in reach has.
 	Offered(among causal.Set) causal.Set
+	// Unproven returns the saves that an inventory has named, and whose content is nowhere that the device knows of.
+	Unproven() causal.Set
 	// History returns the past versions that nothing rests on.
 	History() causal.Set
 }

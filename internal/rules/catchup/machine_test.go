@@ -22,6 +22,7 @@ func (quiet) Leaving() causal.Set           { return nil }
 func (quiet) Fetching() causal.Set          { return nil }
 func (quiet) Lacking() causal.Set           { return nil }
 func (quiet) Offered(causal.Set) causal.Set { return nil }
+func (quiet) Unproven() causal.Set          { return nil }
 func (quiet) History() causal.Set           { return nil }
 func (q quiet) Probing() bool               { return q.probing }
 func (quiet) Expects(causal.Set) bool       { return false }

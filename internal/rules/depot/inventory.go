@@ -142,12 +142,23 @@ func (b *Book) roomForInventory(e *entry, a *arrival) parcel.Code {
 		}
 	}
 	switch {
-	case names > mostNames, weight > mostWeight, len(a.Bases) == 0 && len(own) >= parcel.MaxSeries && !a.deposited:
+	case names > mostNames, weight > mostWeight, len(a.Bases) == 0 && b.hasMostSeries(own) && !a.deposited:
 		return parcel.Full
 	case !b.inventoryRoom(limit).Takes(more):
 		return parcel.Full
 	}
 	return 0
+}
+
+// hasMostSeries reports whether a member may begin no other. Those that a fault or a new standby has ended count for little,
+// since only a later one lets them go.
+func (b *Book) hasMostSeries(own []*series) bool {
+	usable := slices.DeleteFunc(slices.Clone(own), func(s *series) bool { return !b.isUsable(s) })
+	return len(usable) >= parcel.MaxSeries || len(own) >= 16*parcel.MaxSeries
+}
+
+func (b *Book) isUsable(s *series) bool {
+	return !s.last.damaged && !slices.ContainsFunc(b.log.Serving(), func(d circle.Device) bool { return s.last.slipOf(d.ID) == nil })
 }
 
 // wellLinked reports whether an inventory's parcel builds on its own series alone, and any other on no inventory.
@@ -188,14 +199,12 @@ func (b *Book) isRescued(id circle.DeviceID) bool {
 
 // ownInventories returns what a member is told, which is nothing in a circle with no use for any.
 func (b *Book) ownInventories(device circle.DeviceID) *parcel.Inventories {
-	serving := b.log.Serving()
-	if len(serving) == 0 || b.Inventories == 0 && len(b.series) == 0 {
+	if len(b.log.Serving()) == 0 || b.Inventories == 0 && len(b.series) == 0 {
 		return nil
 	}
 	in, own := b.inventoryRoom(b.inventoryQuota()), b.seriesBy(device)
 	for _, s := range own[max(0, len(own)-parcel.MaxIDs):] {
-		shut := slices.ContainsFunc(serving, func(d circle.Device) bool { return s.last.slipOf(d.ID) == nil })
-		in.Series = append(in.Series, parcel.Series{First: s.first.id, Last: s.last.id, Parcels: uint64(len(s.parcels)), Usable: !shut && !s.last.damaged})
+		in.Series = append(in.Series, parcel.Series{First: s.first.id, Last: s.last.id, Parcels: uint64(len(s.parcels)), Usable: b.isUsable(s)})
 	}
 	return in
 }

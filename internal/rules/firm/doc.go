@@ -15,6 +15,7 @@
 //
 // Only the first stage is ever taken back, when content that was not synced is lost here.
 // A power cut can take it back too, and Unsteady says of which versions.
+// A mark from an inventory counts for the first stage alone: see believe.go.
 // Nobody gives up a save. One that is lost stays pending, and hides nothing.
 //
 // journal/firm.md has the reasons, and test/model checks the rules in every order of steps.

@@ -11,7 +11,7 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
-// MaxSeries is how many inventories a depot takes from one member.
+// MaxSeries is how many usable inventories a depot takes from one member.
 const MaxSeries = 8
 
 // Inventories is what a Listing tells a member of its own.

@@ -54,8 +54,9 @@ type Rescued struct {
 	Evicted []circle.Device
 	// PhraseKnown says that there were such keys, and PhraseChanged that the phrase has been replaced for that.
 	PhraseKnown, PhraseChanged bool
-	// Filled says that the device lists the folder.
+	// Filled says that the device lists the folder, and Taken what the inventories have brought.
 	Filled bool
+	Taken  replica.Taken
 }
 
 // A rescuer is one run of a Rescue.
@@ -319,6 +320,12 @@ func (x *rescuer) settle(ctx context.Context, d *Device) error {
 	} else if self, _ := d.Log().Device(d.id); self.State != circle.Member {
 		x.Membership = Membership{}
 		return fmt.Errorf("the circle changed during the rescue, and this device is %v: run this again", self.State)
+	}
+	if d.Log().Serves(x.by.ID) {
+		var err error
+		if x.Taken, err = d.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, x.loss.Since); err != nil {
+			return fmt.Errorf("this device is a member, but has not got the folder's names, so run this again: %w", err)
+		}
 	}
 	x.Filled, x.Standby = !d.Status().AwaitsFolder, len(d.Log().Serving()) > 0
 	if !x.PhraseKnown || x.NewPhrase == nil {

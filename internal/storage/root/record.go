@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/catchup"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/unit"
 )
 
@@ -40,6 +41,8 @@ type Notes struct {
 	Sorted    bool
 	// Life changes whenever the store may have been put back from a backup.
 	Life unit.Life
+	// Taken has what has come from inventories.
+	Taken inventory.Taken
 }
 
 // Lost returns the versions whose loss the store has found, and has yet to tell of.
@@ -59,7 +62,7 @@ func (s *slot) append(b []byte) []byte {
 	}
 	b = compact.AppendFlags(b, s.Freeing, s.Sorted)
 	b = causal.AppendSet(causal.AppendSet(b, s.Skipped), s.Inherited)
-	return binary.AppendUvarint(s.Append(causal.AppendSet(b, s.History)), uint64(s.Life))
+	return s.Taken.Append(binary.AppendUvarint(s.Append(causal.AppendSet(b, s.History)), uint64(s.Life)))
 }
 
 // parseSlot ignores what follows the fields that it knows.
@@ -72,6 +75,7 @@ func parseSlot(payload []byte) (s slot, ok bool) {
 	if r.More() {
 		s.Life = unit.Life(r.UpTo(math.MaxUint16))
 	}
+	s.Taken = inventory.ReadTaken(r)
 	return s, r.OK()
 }
 

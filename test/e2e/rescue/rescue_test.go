@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/demo/machine"
+	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/keepers"
 	"lockbox/test/proctest"
 )
@@ -44,6 +45,15 @@ func newCompany(t *testing.T, hubs int, devices ...string) *company {
 
 func ready(n *node) {
 	n.Await("says that a rescue would work", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Works })
+}
+
+// keeps has a device bring its inventory up to date, as it does before it sleeps.
+func keeps(n *node, files int) {
+	n.Await("has left its files for a rescue", func(api.Status) bool { return n.Sleep().Rescue.Kept == files })
+}
+
+func fetches(n *node) {
+	n.Await("has what the hubs keep", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Fetching == 0 })
 }
 
 func (c *company) check(err error) {
@@ -124,8 +134,10 @@ func TestANewLaptopGetsInWhileTheDesktopIsOff(t *testing.T) {
 	laptop, desktop := c.devices[0], c.devices[1]
 	laptop.Put("thesis", "chapter one")
 	c.says(laptop.Run("status"), "would work")
-	laptop.Kill()
 	desktop.Stop()
+	laptop.Deposit("slides", "from the train")
+	keeps(laptop, 2)
+	laptop.Kill()
 	c.says(c.desk.Run("admin", "evict", "ada", "laptop", "--dry-run"), "It made the circle's standby on")
 	c.desk.Run("admin", "evict", "ada", "laptop", "--yes")
 
@@ -136,9 +148,12 @@ func TestANewLaptopGetsInWhileTheDesktopIsOff(t *testing.T) {
 		return c.approve(code)
 	}, "--before", "now")
 	c.refuses(r, 0, "has approved")
-	c.says(r.Stdout, "fresh has joined")
+	c.says(r.Stdout, "fresh has joined", "It lists 2 files, and fetches them")
 	c.has("desktop member, fresh member, laptop evicted")
 	fresh.Up()
+	fetches(fresh)
+	c.says(fresh.Cat("thesis"), "chapter one")
+	c.says(fresh.Cat("slides"), "from the train")
 	fresh.Deposit("notes", "from the hotel")
 	fresh.Stop()
 
@@ -148,7 +163,7 @@ func TestANewLaptopGetsInWhileTheDesktopIsOff(t *testing.T) {
 	c.shows("fresh has come in by a rescue", func() string { return desktop.Run("events", "--no-follow") })
 	fresh.Up()
 	c.Settle(fresh, desktop)
-	c.says(fresh.Cat("thesis"), "chapter one")
+	c.says(desktop.Cat("slides"), "from the train")
 	ready(fresh)
 
 	c.Admin.Run("admin", "audit", "--out", c.Path("audit.csv"))
@@ -169,7 +184,11 @@ func TestACircleOfOneIsRescuedWithASiteDown(t *testing.T) {
 	c.check(err)
 	laptop.Await("has a piece in each site", func(s api.Status) bool { return s.Rescue.Pieces == keepers.Count })
 	laptop.Save("thesis", "chapter one")
-	laptop.Sleep()
+	keeps(laptop, 1)
+	lost := nextSecond()
+	laptop.Try(nil, "rm", "thesis")
+	laptop.Save("ransom", "pay")
+	keeps(laptop, 1)
 	laptop.Kill()
 	for i, hub := range list.Hubs {
 		if hub.Site == "east" {
@@ -180,13 +199,45 @@ func TestACircleOfOneIsRescuedWithASiteDown(t *testing.T) {
 	c.desk.Run("admin", "evict", "ada", "laptop", "--yes")
 
 	fresh := c.machine("fresh")
-	c.refuses(c.try(fresh, c.approve, "--before", "laptop=now"), 0)
+	c.refuses(c.try(fresh, c.approve, "--before", "laptop="+lost), 0)
 	c.has("fresh member, laptop evicted")
+	fresh.Up()
+	fetches(fresh)
+	c.says(fresh.Cat("thesis"), "chapter one")
+	fresh.Save("notes", "from the hotel")
+	if listed := fresh.Run("ls"); !strings.Contains(listed, "notes") || strings.Contains(listed, "ransom") {
+		t.Errorf("it lists %s", listed)
+	}
+	ready(fresh)
+	keeps(fresh, 2)
+}
+
+func TestARescueNamesWhatTheHubsHaveNotKept(t *testing.T) {
+	c := newCompany(t, 3, "laptop", "desktop")
+	laptop, desktop := c.devices[0], c.devices[1]
+	laptop.Put("thesis", "chapter one")
+	laptop.Put("film", strings.Repeat(".", inventory.MaxFile+1))
+	desktop.Kill()
+	keeps(laptop, 1)
+	laptop.Kill()
+
+	fresh := c.machine("fresh")
+	r := c.try(fresh, c.approve, "--before", "laptop=now", "--before", "desktop=now", "--yes")
+	c.says(r.Stdout, "It lists 2 files, and fetches 1 of them")
+	fresh.Up()
+	c.shows("Lost with this or an earlier device: 1 save", func() string { return fresh.Try(nil, "status").Stdout })
+	c.says(fresh.Try(nil, "verify").Stdout, "film")
+	c.says(fresh.Cat("thesis"), "chapter one")
+}
+
+func TestARescueThatTakesNothingCanGoOnEmpty(t *testing.T) {
+	c := newCompany(t, 3, "laptop")
+	c.devices[0].Kill()
+	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=24h")
 	fresh.Up()
 	fresh.Run("rescue", "--empty", "--yes")
 	fresh.Save("notes", "from the hotel")
 	c.says(fresh.Run("ls"), "notes")
-	ready(fresh)
 }
 
 func TestARefusedRescueChangesNothing(t *testing.T) {

@@ -1,0 +1,97 @@
+package inventory
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/parcel"
+)
+
+const (
+	// A device with other members keeps what has changed within Recent, and no file over MaxFile unless it is pinned.
+	Recent  = 30 * 24 * time.Hour
+	MaxFile = 25_000_000
+
+	// maxFiles bounds those of one budget, since each takes room in a hub's memory.
+	maxFiles = 100_000
+	// A parcel of a long queue lists up to so many files and bytes.
+	batchFiles, batchBytes = 256, 4 << 20
+)
+
+// An Item is a file or a unit, which is kept whole or not at all.
+type Item struct {
+	Dots causal.Set
+	Size int64
+	// Saved and Modified are the latest times in its headers and its attributes.
+	Saved, Modified int64
+	Pinned, Unit    bool
+}
+
+// A Policy says what one series keeps.
+type Policy struct {
+	*Series
+	Now   time.Time
+	Alone bool
+}
+
+func (p Policy) isRecent(at int64) bool { return p.Now.Sub(time.Unix(0, at)) < Recent }
+
+// IsBacklog reports whether an item is older than the series.
+func (p Policy) IsBacklog(it Item) bool { return p.Parcels == 0 || it.Saved < p.Begun }
+
+// IsSmall reports whether so many bytes may use the room that is reserved for such.
+func (p Policy) IsSmall(bytes int64) bool { return bytes <= parcel.SmallKept(p.Quota) }
+
+// Cost returns what an item counts against a budget.
+func (p Policy) Cost(it Item) int64 { return max(it.Size, int64(it.Dots.Len())*(p.Quota/2/maxFiles)) }
+
+// Choose returns the items to keep, the most valuable first. A series has half the quota for its backlog, and
+// as much for each later lot. Some backlog comes late, from a member that was away, and that always has a little.
+// For an item that does not fit, instead may return what has been kept of it so far.
+func (p Policy) Choose(items []Item, instead func(Item) (Item, bool)) (chosen []Item) {
+	tier := func(it Item) int {
+		if it.Pinned {
+			return 0
+		}
+		return 1 + 2*btoi(!p.isRecent(it.Modified)) + btoi(!p.IsSmall(it.Size))
+	}
+	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Or(tier(a)-tier(b), cmp.Compare(b.Modified, a.Modified)) })
+	budgets := [2]int64{p.Quota / 2, max(p.Quota/2-p.Bytes, p.Quota/16)}
+	for _, it := range items {
+		if !it.Pinned && !p.Alone && !p.isRecent(max(it.Saved, it.Modified)) {
+			continue
+		}
+		budget := &budgets[btoi(p.IsBacklog(it))]
+		fits := p.Cost(it) <= *budget && (it.Size <= MaxFile || it.Pinned || it.Unit || p.Alone)
+		if !fits {
+			it, fits = instead(it)
+		}
+		if fits && p.Cost(it) <= *budget {
+			chosen, *budget = append(chosen, it), *budget-p.Cost(it)
+		}
+	}
+	return chosen
+}
+
+// Batch returns how many of a queue's first items go in one parcel. A few small files
+// go in parcels that the reserve takes, and an import of them does not use that up.
+func (p Policy) Batch(queue []Item) int {
+	most := parcel.SmallKept(p.Quota)
+	if len(queue) > batchFiles {
+		most = batchBytes
+	}
+	n, bytes := 1, queue[0].Size
+	for ; n < min(len(queue), batchFiles) && p.IsSmall(queue[0].Size) && p.IsSmall(queue[n].Size) && bytes+queue[n].Size <= most; n++ {
+		bytes += queue[n].Size
+	}
+	return n
+}
+
+func btoi(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

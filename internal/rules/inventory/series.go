@@ -1,0 +1,172 @@
+package inventory
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/compact"
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/parcel"
+)
+
+const (
+	// Afresh is how long an inventory is added to before another is begun.
+	Afresh = 7 * 24 * time.Hour
+	// A change is added within Delay, or at first within LoneDelay if no other member can have it.
+	Delay, LoneDelay = 5 * time.Minute, 10 * time.Second
+)
+
+// A Series is what a device knows of one of its own inventories.
+type Series struct {
+	// These are as the depot lists them, unless the device has added to it since.
+	parcel.Series
+	// Begun and Ended are the times of its first parcel and of its last End.
+	Begun, Ended int64
+	// These are the sums of its labels. Open says that the last was no End.
+	Checkpoints               []causal.ID
+	Headers, Bare, Firm, Kept causal.Set
+	Bytes                     int64
+	Complete, Fetching, Open  bool
+	// Additions counts those since it was complete that have brought names.
+	Additions uint64
+	// Abandoned says that the device cannot go on with it.
+	Abandoned bool
+	// Judged has the contents that have been kept or passed over, under Quota.
+	Judged causal.Set
+	Quota  int64
+
+	listed bool // in this session
+}
+
+// Add is called when the depot holds the next parcel.
+func (s *Series) Add(id parcel.ID, l *Label) {
+	if s.Parcels == 0 {
+		s.First, s.Begun = id, l.Time
+	}
+	s.Last, s.Parcels = id, s.Parcels+1
+	if l.Checkpoint != (causal.ID{}) {
+		s.Checkpoints = append(s.Checkpoints, l.Checkpoint)
+	}
+	s.Headers.AddAll(l.Dots)
+	s.Firm.AddAll(l.Firm)
+	s.Kept.AddAll(l.Kept)
+	s.Judged.AddAll(l.Kept)
+	s.Bare, s.Bytes = s.Bare.Minus(l.Dots).Union(l.Bare), s.Bytes+l.Bytes
+	if l.End {
+		s.Ended = l.Time
+	}
+	if s.Complete && l.End && (s.Open || len(l.Dots)+len(l.Firm) > 0) {
+		s.Additions++
+	}
+	s.Complete, s.Fetching, s.Open = s.Complete || l.Complete, l.Fetching, !l.End
+}
+
+// Outworn reports whether it is time to begin another.
+func (s *Series) Outworn(now time.Time) bool {
+	return s.Additions > 0 && now.Sub(time.Unix(0, s.Begun)).Abs() >= Afresh
+}
+
+// Memory has a device's inventories, the oldest first. To lose it costs only a reading of their labels.
+type Memory []*Series
+
+// Hear takes the depot's list, while no parcel is on its way. It reports false if that has parcels
+// which the device does not remember, as after a restore. first says that the session has added none.
+func (m *Memory) Hear(listed []parcel.Series, first bool) bool {
+	find := func(id parcel.ID) int {
+		return slices.IndexFunc(listed, func(l parcel.Series) bool { return l.First == id })
+	}
+	*m = slices.DeleteFunc(*m, func(s *Series) bool { return (first || s.listed) && find(s.First) < 0 })
+	known := 0
+	for _, s := range *m {
+		if at := find(s.First); at >= 0 {
+			l := listed[at]
+			if l.Parcels > s.Parcels || first && (l.Parcels != s.Parcels || l.Last != s.Last) {
+				return false
+			}
+			s.Usable, s.listed, known = l.Usable, true, known+1
+		}
+	}
+	return known == len(listed)
+}
+
+// Accept is called after Recall, with the list from before. It abandons the series of which the depot has not told all.
+func (m *Memory) Accept(listed []parcel.Series) {
+	for _, l := range listed {
+		at := slices.IndexFunc(*m, func(s *Series) bool { return s.First == l.First })
+		if at < 0 {
+			*m = append(*m, &Series{Series: l, Abandoned: true})
+		} else if s := (*m)[at]; s.Parcels < l.Parcels {
+			s.Series, s.Abandoned = l, true
+		}
+	}
+}
+
+// Current returns the inventory that a rescue would take, and the one that is to replace it. Either may be nil.
+func (m Memory) Current() (sound, fresh *Series) {
+	for _, s := range m {
+		switch {
+		case !s.Usable || s.Abandoned:
+		case s.Complete:
+			sound, fresh = s, nil
+		default:
+			fresh = s
+		}
+	}
+	return sound, fresh
+}
+
+// Kept returns what the latest complete one keeps, though that may be damaged or for another standby.
+func (m Memory) Kept() causal.Set {
+	for _, s := range slices.Backward(m) {
+		if s.Complete {
+			return s.Kept
+		}
+	}
+	return nil
+}
+
+// Delay returns how long a change may wait to be added. It grows with the additions, which each take room in a hub's memory.
+func (m Memory) Delay(alone bool) time.Duration {
+	sound, _ := m.Current()
+	if sound == nil {
+		return LoneDelay
+	} else if !alone {
+		return Delay
+	}
+	return min(Delay, max(LoneDelay, time.Duration(sound.Additions)*time.Second/2))
+}
+
+func (s *Series) sets() []*causal.Set {
+	return []*causal.Set{&s.Headers, &s.Bare, &s.Firm, &s.Kept, &s.Judged}
+}
+
+// Append encodes m.
+func (m Memory) Append(b []byte) []byte {
+	return compact.AppendList(b, m, func(b []byte, s *Series) []byte {
+		b = binary.AppendUvarint(binary.AppendUvarint(appendID(appendID(b, s.First), s.Last), s.Parcels), s.Additions)
+		for _, n := range [...]int64{s.Begun, s.Ended, s.Bytes, s.Quota} {
+			b = binary.AppendVarint(b, n)
+		}
+		b = compact.AppendFlags(b, s.Usable, s.Complete, s.Fetching, s.Open, s.Abandoned)
+		return appendSets(compact.AppendList(b, s.Checkpoints, appendID), s.sets())
+	})
+}
+
+// LoadMemory decodes what Append wrote. Any other bytes give the zero Memory.
+func LoadMemory(b []byte) Memory {
+	r := compact.NewReader(b)
+	m := compact.ReadList(r, func(r *compact.Reader) *Series {
+		s := new(Series)
+		s.First, s.Last, s.Parcels, s.Additions = readID[parcel.ID](r), readID[parcel.ID](r), r.Uvarint(), r.Uvarint()
+		s.Begun, s.Ended, s.Bytes, s.Quota = r.Varint(), r.Varint(), r.Varint(), r.Varint()
+		r.Flags(&s.Usable, &s.Complete, &s.Fetching, &s.Open, &s.Abandoned)
+		s.Checkpoints = compact.ReadList(r, readID[causal.ID])
+		readSets(r, s.sets())
+		return s
+	})
+	if r.Finish() != nil {
+		return nil
+	}
+	return m
+}

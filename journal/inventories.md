@@ -1,0 +1,51 @@
+# Inventories, as built
+
+[The standby's rules](standby.md#inventories) 6 to 12 say what a device keeps for a rescue, and what a rescue takes. This page has where the product is blunter than those, and what building it showed.
+[The format](../docs/formats/inventory.md) has the bytes.
+
+## The shape
+
+An inventory is a chain of ordinary parcels with a mark. So keepers pass it on, mend it and move it to a store with no new code, and a chunk that two inventories or an ordinary parcel list is stored and sent once.
+A device writes it on the bulk lane when that has nothing else to do, one parcel at a time. No save, verdict or waking waits for it. A sleep waits for the names and the new content, and not for a backlog.
+
+What a device has written is a row of its index, and the depot lists each series' last parcel and length. If the two differ, as after a restore, a crash or a change of keeper, the device reads its own labels.
+That is the taker with another key, so rule 6 needs no way to notice a restore.
+
+## Where it is blunter than the rules
+
+The model has the first three.
+
+| The rule | Built | Why |
+|---|---|---|
+| 9: an inventory stays while a member that has taken it is fetching | All removed devices' stay while any member's own inventory says that it is fetching, or a rescued member has none. | The keepers would have had to record takers, and agree on that. |
+| 11: a believed version that is whole becomes firm | Only by a second copy, or on a lone device, as any other does | It needs no new ground for a mark. |
+| 6: a restored device abandons an unfinished inventory | Only if it lacks a header of that | A crash between two parcels looks the same, and would start 8 MB again. |
+| 11: what followed a lost version waits again | At the next start, which builds a new index, and `status` asks for that. A lone device waives a plain file at once, as it would any lost save. | The tree can take back one version, and not what rests on it. |
+| 11: held-up saves are copied aside | When the user runs `recover` | That code exists. |
+| Only the machine that a keeper has given its piece takes inventories | Any member that a standby has admitted | Slips are useless without the standby's key, and one keeper may not have been asked. |
+
+A circle of one also has the depot's shared room for its content, and keeps old and large files too. It has no other use for that room, and nowhere else to get them from.
+
+## What is checked
+
+The scenes `mishap-one`, `-two` and `-three` have a user work for weeks, with restores and crashes, and then lose all but perhaps a desktop, once or twice. A thief may work on a device, and the user may give too late a time.
+They check the journal's invariants 1, 2 and 4 to 10, with every check of an ordinary schedule. `stocked` adds inventories and rescues to the random script, with all of its faults.
+Each scene ends with one more rescue, with every device off, which must list exactly the members' folder.
+
+Invariant 3 and rule 12 are in unit tests and the model only: the simulator has no units, and its additions seldom take two parcels.
+
+| Found by the simulator, or in reading its failures | Now |
+|---|---|
+| A keeper that loses parcels has a device begin afresh each time. After eight, the depot took no more, and only a later one could have let those go. Eight `standby on` did the same. | The limit counts those that can be added to. |
+| A lone device fills its budget, and then gets company and a smaller quota. Small files from the newcomer, older than the series, were not kept. | Each lot has a little room for those. |
+| A machine said that it had fetched everything before its own inventory listed that. | It is fetching until then. |
+
+## Limits
+
+- A change is in no inventory for up to five minutes. If the device is lost in that time without sleeping, a rescue lacks it until a member that has collected it is on.
+- An inventory cannot take back a mark. A second rescue believes a lost version again, until its members have answered.
+- A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine. So does a lost version that a checkpoint vouches for.
+- A device that shows a checkpoint of over 3 MiB can write no inventory.
+- A purge does not reach inventories, which go in about two weeks.
+- A rescued machine deposits what it has taken for the members that are off, since it has no report of theirs.
+- Nothing yet gets an evicted standby's inventories back, though they stay for 30 days.

@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"lockbox/internal/base/must"
+	"lockbox/internal/replica"
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/inventory"
+	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/standby"
+)
+
+// scantInventories is a quota that three large files fill.
+const scantInventories = 400 << 10
+
+// A taking is the part of `lockbox rescue` that a machine has yet to finish.
+type taking struct {
+	by     *standby.Keys
+	before map[circle.DeviceID]time.Time
+}
+
+// take runs it, and again until it succeeds. A crash has it run at the next start.
+func (p *process) take() {
+	w, x := p.w, p.taking
+	if x == nil || p.recovering {
+		return
+	}
+	var taken replica.Taken
+	p.recovering, w.ledger.everywhere = true, nil
+	p.block(2*time.Minute, func(ctx context.Context) (err error) {
+		taken, err = p.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, x.before)
+		return err
+	}, func(err error) {
+		w.note(p.device, "take inventories", taken, err)
+		w.counts["inventory taken"] += taken.Inventories
+		if p.recovering = false; err == nil || p.believes() != circle.Member {
+			p.taking, p.taken = nil, taken
+		}
+		w.after(steadyFor, func() { p.do(0, 0, p.take) })
+	})
+}
+
+// A mishap is the scene in which a user works on one device at a time, for weeks, and then loses all but perhaps a desktop.
+type mishap struct {
+	*world
+	// desktop, unless nil, is never lost.
+	desktop *device
+	// lost has the time that the user gives for each device that is, and late says that one of them is too late.
+	lost map[circle.DeviceID]time.Time
+	late bool
+}
+
+func playMishap(s stage) {
+	w := s.w
+	m := &mishap{world: w, lost: map[circle.DeviceID]time.Time{}}
+	w.beginShifts()
+	w.climate.retention = pick(w, []folder.Retention{{}, {}, w.climate.retention})
+	if len(w.devices) > 1 && !w.oneIn(3) {
+		m.desktop = w.anchor
+	}
+	for range 1 + w.rng.IntN(2) {
+		for range 1 + w.rng.IntN(6) {
+			m.sit(pick(w, m.atHand()))
+			pick(w, []func(){func() {}, func() { m.wait(40) }, func() { m.wait(9) }, w.backUp, m.restore, w.crashAtWrite, m.meet})()
+		}
+		m.loseAll()
+		machine := m.rescue()
+		if w.oneIn(2) { // It sleeps before it has the content.
+			w.endShift(machine)
+			for i := w.rng.IntN(4); i > 0 && m.desktop != nil; i-- {
+				m.sit(m.desktop)
+				m.wait(40)
+			}
+		}
+		if !w.oneIn(5) {
+			m.checkPledges(machine)
+			w.endShift(machine)
+		}
+	}
+	m.checkPledges(w.devices[len(w.devices)-1])
+	w.settle()
+	if w.failure == nil {
+		m.checkNothingHidden()
+	}
+	w.checkLastRescue()
+}
+
+func (m *mishap) atHand() []*device {
+	return slices.DeleteFunc(slices.Clone(m.devices), func(d *device) bool { return !m.lost[d.id()].IsZero() })
+}
+
+// sit has the user work on a device, which may be shut before it has made an addition.
+func (m *mishap) sit(d *device) {
+	m.awaken(d)
+	m.work(6)
+	if m.oneIn(2) {
+		m.run(inventory.Delay + shiftTime)
+	}
+	m.notePledge(d)
+	m.endShift(d)
+	m.checkSeries()
+}
+
+func (m *mishap) awaken(d *device) {
+	m.wakeUp(d)
+	m.run(m.upTo(30 * time.Second))
+}
+
+func (m *mishap) work(most int) {
+	for range m.rng.IntN(most) {
+		pick(m.world, []func(*world){
+			(*world).put, (*world).put, (*world).put, (*world).putMany, (*world).edit, (*world).autosave, (*world).rename, (*world).remove, (*world).link, (*world).touch,
+		})(m.world)
+		m.run(m.upTo(m.climate.gap))
+	}
+}
+
+// wait lets up to some days pass.
+func (m *mishap) wait(days int) {
+	m.run(5 * time.Second)
+	m.note(nil, "days pass")
+	m.skip(time.Duration(m.rng.Int64N(int64(days) * int64(day))))
+}
+
+// meet has the devices on together, so that their work is synced.
+func (m *mishap) meet() {
+	m.apart = false
+	for _, d := range m.atHand() {
+		m.wakeUp(d)
+	}
+	m.run(shiftTime)
+	m.keepApart()
+	for _, d := range m.atHand() {
+		m.endShift(d)
+	}
+}
+
+// restore puts a device back from its backup.
+func (m *mishap) restore() {
+	if d := pick(m.world, m.atHand()); d != m.desktop && d.backup != nil {
+		m.lose(func() loss { return oldDisk }, d)
+	}
+}
+
+// loseAll may leave one to a thief, who works on it until the rescue.
+func (m *mishap) loseAll() {
+	m.run(5 * time.Second)
+	losers := slices.DeleteFunc(m.atHand(), func(d *device) bool { return d == m.desktop })
+	for _, d := range losers {
+		m.note(d, "lost")
+		m.lost[d.id()] = genesis.Add(m.now)
+	}
+	if d := pick(m.world, losers); m.oneIn(2) {
+		m.note(d, "stolen")
+		d.stolen = new(theft)
+		m.wait(5)
+		m.awaken(d)
+		m.work(12)
+		m.run(inventory.Delay + shiftTime)
+		m.endShift(d)
+		if m.oneIn(3) {
+			m.note(d, "time too late")
+			m.lost[d.id()], m.late = genesis.Add(m.now+time.Second), true
+		}
+	} else {
+		m.wait(60)
+	}
+	m.run(5 * time.Second)
+}
+
+// rescue returns the machine as soon as it lists the folder.
+func (m *mishap) rescue() *device {
+	log, by, d := m.hub.log, m.standbys[0], m.addDevice()
+	d.key, d.kems = m.newIdentity()
+	d.joinedAt, d.tenure[0] = m.ledger.tick(), 1
+	m.note(d, "rescue")
+	log = m.joinedBy(by, log, d)
+	for _, lost := range m.devices {
+		if !m.lost[lost.id()].IsZero() && log.Live(lost.id()) {
+			log = must.Get(log.Add(must.Get(log.Evict(lost.id(), d.id(), org.KeyOf(m.ownerOf(log)))), d.key, m.ownerOf(log)))
+		}
+	}
+	must.Get(0, replica.Join(d.disk.Mount(), d.tenure, log))
+	m.setHubLog(log)
+	m.run(5 * time.Second)
+	if d.taking = (&taking{by, maps.Clone(m.lost)}); m.oneIn(3) {
+		d.fuse.crashIn = 8 + m.rng.IntN(40)
+	}
+	m.start(d)
+	for deadline := m.now + settleWithin; m.failure == nil && (d.taking != nil || d.proc == nil); m.run(m.climate.latency) {
+		if m.now > deadline {
+			m.fail(Running, "%v never takes the inventories", d)
+		}
+	}
+	if d.fuse.crashIn = 0; m.failure != nil {
+		return d
+	} else if m.desktop == nil {
+		m.anchor = d
+		d.proc.do(0, claimStore, func() { must.Get(0, d.proc.replica.AcceptFolder()) })
+	}
+	m.checkTaken(d)
+	return d
+}
+
+func (w *world) joinedBy(by *standby.Keys, log *circle.Log, d *device) *circle.Log {
+	owner := w.ownerOf(log)
+	join := must.Get(log.Join(d.id(), "d"+d.id().String()[:4], d.kems[0].PublicKey().Bytes(), by.ID, org.KeyOf(owner)))
+	return must.Get(log.Add(join, d.key, by.Sign, owner))
+}
