@@ -23,6 +23,13 @@ func (w *World) Org(hubs int) *Org {
 	return org
 }
 
+// WithoutStandbys turns rescues off, as an organisation with devices of 0.3.1 has them.
+func (o *Org) WithoutStandbys() *Org {
+	o.Admin.world.t.Helper()
+	o.Admin.Run("admin", "policy", "--standby", "off")
+	return o
+}
+
 // Circle enrols a user, and is then World.Circle, with every device on a hub.
 func (o *Org) Circle(user string, names ...string) []*Node {
 	w := o.Admin.world

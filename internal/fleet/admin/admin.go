@@ -10,6 +10,7 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"lockbox/internal/rules/org"
@@ -49,7 +50,7 @@ type base struct {
 }
 
 // Init makes an organisation's root key, its hubs' keys and a first admin, who
-// has the organisation's name.
+// has the organisation's name. Its users can be rescued.
 func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	if len(hubAddrs) == 0 {
 		return nil, errors.New("an organisation needs at least one hub")
@@ -72,7 +73,13 @@ func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	if err != nil {
 		return nil, err
 	}
-	return create(cfg, k, list)
+	a, err := create(cfg, k, list)
+	if err != nil {
+		return nil, err
+	} else if err := a.signRescuePolicy(k, RescuePolicy{On: true, Size: usualStandbySize}); err != nil {
+		return nil, errors.Join(fmt.Errorf("the organisation is made, but rescues are off until you run `lockbox admin policy --standby on`: %w", err), a.Close())
+	}
+	return a, nil
 }
 
 func create(cfg Config, k *keys, list *org.HubList) (*Admin, error) {

@@ -148,7 +148,8 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 		}
 		if len(list.Hubs) == 0 {
 			return errors.New("that is the last hub: add another first")
-		} else if op.locking.HasShares() { // A device that has slept through its end still needs its share.
+		} else if op.locking.HasPolicy() { // A device that has slept through its end still needs its share.
+			// A standby's alone is no reason to refuse: it locks nobody out, and RestoreShares remakes it from the ticket of a keeper that stays.
 			return keepsShares(d, op.self.register.Changes(), c.Without)
 		}
 		return nil

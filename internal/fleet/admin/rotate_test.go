@@ -377,6 +377,6 @@ func TestAReportIsCheckedWithTheKeyOfItsTime(t *testing.T) {
 		roots := o.Admin.Hubs().Roots()
 		o.Check(errors.Join(errOf(before.Check(roots[0])), errOf(after.Check(roots[1]))))
 		wantError(t, errOf(before.Check(roots[1])), "key of its time")
-		wantRows(t, o, "policy", "//the root key/root key rotated")
+		wantRows(t, o, "policy", "//the root key/root key rotated", "//the root key/standby: on, 1000000000 bytes", "//the root key/standby: on, 1000000000 bytes")
 	})
 }

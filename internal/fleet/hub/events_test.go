@@ -291,6 +291,6 @@ func TestAnAuditorFollowsARotation(t *testing.T) {
 		f := follow(t, appoint(t, o, "eve", org.Auditor, time.Hour).Admin)
 		must.Get(admin.RotateRoot(t.Context(), o.Config(o.Home), func(admin.Handover) error { return nil }))
 		o.Pass(time.Second)
-		f.expect("root.rotate fleet by root", "admin.revoke admin:Example by root", "admin.add admin:Example by root", "hubs.sign fleet by root")
+		f.expect("root.rotate fleet by root", "admin.revoke admin:Example by root", "admin.add admin:Example by root", "hubs.sign fleet by root", "policy.set fleet by root")
 	})
 }

@@ -37,7 +37,6 @@ func (d *demo) story() []chapter {
 	return []chapter{
 		{"Start three hubs, and a circle of four devices for Ada", []step{
 			func() error { return d.admin.StartOrg(d.hubs) },
-			func() error { return d.admin.Run("admin", "policy", "--standby", "on") },
 			func() error { return d.admin.Enrol("ada", d.path("ada.enrol"), devices) },
 			d.check("joined", "desktop, server, laptop and tablet are members", func() (bool, error) {
 				s, err := d.tablet.Status()

@@ -55,7 +55,7 @@ func TestConsoleSaysWhenItDidNotEvict(t *testing.T) {
 func TestConsoleAsksAgainBeforeALastDevice(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	company := w.Org(1)
+	company := w.Org(1).WithoutStandbys()
 	company.Circle("ada", "laptop", "desktop")[0].Stop()
 	b := openPerson(t, w, company.Admin, "ada")
 	b.press("Evict laptop")

@@ -32,7 +32,7 @@ func TestConsoleClaimsNoMoreThanOneHubCanShow(t *testing.T) {
 	b.openPerson("ana")
 	b.press("Offboard")
 	b.press("Offboard them")
-	b.sees("is not finished", "Not yet accepted: 1 eviction")
+	b.sees("is not finished", "Not yet accepted: 2 evictions") // the standby's too
 	for _, hub := range company.Hubs[1:] {
 		hub.Up()
 	}

@@ -12,7 +12,6 @@ import (
 
 func rescuable(w *proctest.World, user string, names ...string) (*proctest.Org, []*proctest.Node) {
 	company := w.Org(3)
-	company.Admin.Run("admin", "policy", "--standby", "on")
 	devices := company.Circle(user, names...)
 	devices[0].Await("could be rescued", func(s api.Status) bool { return s.Rescue.Works && s.Rescue.Pieces == 3 })
 	return company, devices

@@ -23,6 +23,9 @@ func smallDepot(t *testing.T, old string, names ...string) []*node {
 		w.Binary = release
 	}
 	o := w.Org(1)
+	if old != "" && old != "hub" {
+		o.WithoutStandbys()
+	}
 	o.Admin.Run("admin", "policy", "--depot-size", "4MB")
 	w.Binary = current
 	devices := o.Circle("ada", names...)

@@ -20,7 +20,7 @@ func TestAFullDepotCarriesWorkPastASpareBeside031(t *testing.T) {
 	for _, old := range []string{"hub", "desktop", "spare", "desktop spare"} {
 		t.Run(old, func(t *testing.T) {
 			t.Parallel()
-			o := proctest.New(t).Org(1)
+			o := proctest.New(t).Org(1).WithoutStandbys()
 			o.Admin.Run("admin", "policy", "--depot-size", "24MB")
 			all := o.Circle("ada", "laptop", "desktop", "spare")
 			laptop, desktop, spare := all[0], all[1], all[2]

@@ -34,7 +34,6 @@ func newCompany(t *testing.T, hubs int, devices ...string) *company {
 	t.Parallel()
 	c := &company{t: t, World: proctest.New(t)}
 	c.Org, c.desk = c.World.Org(hubs), c.Node("desk")
-	c.Admin.Run("admin", "policy", "--standby", "on")
 	c.Admin.Run("admin", "add", "desk", "--role", "helpdesk", "--out", c.Path("desk.key"))
 	c.desk.Run("admin", "accept", c.Path("desk.key"))
 	c.devices = c.Org.Circle("ada", devices...)

@@ -145,6 +145,8 @@ func TestFromHiringToLeaving(t *testing.T) {
 			c.Admin.Run("admin", "evict", ann, "laptop", "--yes")
 			c.wantRefusal(c.try(spare, ann), "with desktop:")
 			c.Admin.Run("admin", "evict", ann, "desktop", "--yes")
+			c.wantRefusal(c.try(spare, ann), "with no device left, but your owner phrase gets it back")
+			c.Admin.Run("admin", "evict", ann, "--standby", "--yes")
 			c.signOn(spare, ann).Up()
 			c.wantRefusal(spare.Try(nil, "cat", "note"), "note")
 			c.wantMembers(ann, "spare")
