@@ -145,5 +145,13 @@ func (a *Admin) Superseded() error {
 	return errors.New("the root key has been rotated, and this admin's key with it: start this command again, in the home that has the new ones")
 }
 
+// HubInReach returns the address of a hub to give to a user: one that is connected, if any is.
+func (b base) HubInReach() string {
+	if up := b.pool.connected(); len(up) > 0 {
+		return up[0].hub.Addr
+	}
+	return b.lists.Hubs().Hubs[0].Addr
+}
+
 // Hubs returns the newest hub list known, which names the organisation and its root key.
 func (a *Admin) Hubs() *org.HubList { return a.lists.Hubs() }

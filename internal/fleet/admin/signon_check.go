@@ -167,17 +167,19 @@ func (s *SignOns) checkStanding(user string) error {
 
 func (s *SignOns) checkNoMembers(views []*view) error {
 	var names []string
-	rescuable := false
+	hasStandby, rescuable := false, false
 	for _, v := range views {
 		if s.self.register.CheckEnded(v.Log) == nil {
-			rescuable = rescuable || len(v.Log.Standbys()) > 0
+			hasStandby, rescuable = hasStandby || len(v.Log.Standbys()) > 0, rescuable || len(v.Log.Serving()) > 0
 			for _, member := range v.Log.Members() {
 				names = append(names, member.Name)
 			}
 		}
 	}
-	if rescuable {
+	if rescuable && s.self.register.Rescuing().AllowsRescue() {
 		return s.errRescuable(views[0].User(), names)
+	} else if hasStandby {
+		names = append(names, "a standby that cannot rescue you")
 	} else if names == nil {
 		return nil
 	}
@@ -192,7 +194,7 @@ func (s *SignOns) errRescuable(user string, members []string) error {
 		has = ", with " + strings.Join(members, ", ") + ": run `lockbox invite` on a member, and `lockbox join` here. With none of them at hand,"
 	}
 	return fmt.Errorf("%[1]w%[2]s your owner phrase gets it back, as %[4]s, from the hub %[3]s: run `lockbox rescue --org %[3]s --user %[4]s --name NAME`. "+
-		"If the phrase is lost too, ask your helpdesk to evict your devices and your standby, and then sign on again for a new, empty circle", ErrHasCircle, has, s.lists.Hubs().Hubs[0].Addr, user)
+		"If the phrase is lost too, ask your helpdesk to evict your devices and your standby, and then sign on again for a new, empty circle", ErrHasCircle, has, s.HubInReach(), user)
 }
 
 // checkReach refuses the answer of too few hubs. Half will do for the only home that serves, since no other can be using the other half.

@@ -19,6 +19,9 @@ const pageCheck = 2 * time.Second
 var errWhichAreLost = errors.New("the page has yet to say which devices are lost")
 
 func (r *errand) rescue(ctx context.Context) error {
+	if err := findHub(ctx, r.Org); err != nil {
+		return err
+	}
 	ctx, stop := context.WithCancel(ctx)
 	changes, told := make(chan web.Waiting), make(chan struct{})
 	defer func() { stop(); <-told }()

@@ -37,7 +37,8 @@ func withSpaces(name string) string {
 // Console returns the helpdesk's site, which acts as a.
 func Console(a *admin.Admin) http.Handler {
 	c, s := console{a}, newSite("console", template.FuncMap{
-		"phraseKnown": func() string { return admin.PhraseKnown }, "admin": a.Name, "role": a.Role, "sentence": withCommands, "name": withSpaces,
+		"phraseKnown": func() string { return admin.PhraseKnown }, "aHub": a.HubInReach,
+		"admin": a.Name, "role": a.Role, "sentence": withCommands, "name": withSpaces,
 		"cannotRead": func() error { return a.May(org.Auditor) }, "cannotRemove": func() error { return a.May(org.Helpdesk) }, "cannotApprove": func() error { return a.May(org.Admin) },
 	})
 	s.instead = func(*http.Request) (page, bool) {

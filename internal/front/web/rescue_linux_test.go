@@ -41,6 +41,11 @@ func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
 		b.retype("What to call", "fresh "+hostile)
 	}
 	b.press("Get my folder back")
+	ask("ada")
+	b.retype("The address of a hub", "lockbox.example.com")
+	b.refused("a host and a port")
+	b.retype("The address of a hub", company.Hubs[0].Addr)
+	b.refused("the address of another hub")
 	ask("bob")
 	b.refused("no circle of that user")
 	b.inspect("rescue")
@@ -56,7 +61,7 @@ func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
 	b.inspect("rescue-wait")
 
 	helpdesk := openPerson(t, w, desk, "ada")
-	helpdesk.sees("They could be rescued", "Asking to be rescued", "fresh "+hostile)
+	helpdesk.sees("They could be rescued", company.Hubs[1].Addr, "Asking to be rescued", "fresh "+hostile)
 	helpdesk.inspect("person-rescue")
 	helpdesk.press("Evict " + hostile)
 	helpdesk.sees("the circle stays")
