@@ -37,7 +37,7 @@ func awaitSize(t *testing.T, w *proctest.World, n *node, path string, size int) 
 func TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	o := w.Org(1)
+	o := w.Org(1).WithoutStandbys() // What the hubs keep for a rescue would give the desktop the whole file.
 	o.Admin.Run("admin", "policy", "--depot-size", "3MB")
 	devices := o.Circle("ada", "laptop", "desktop")
 	laptop, desktop := devices[0], devices[1]
