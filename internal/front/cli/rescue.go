@@ -56,7 +56,7 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		return err
 	}
 	cfg, err := e.deviceConfig()
-	if err != nil {
+	if err = cmp.Or(err, findHub(ctx, c.Org)); err != nil {
 		return err
 	}
 	phrase, err := e.ownerPhrase()
