@@ -15,7 +15,7 @@ import (
 // in a storm the device is sent to TCP, where evictions go first. So it is while the hub is short of CPU: TCP costs
 // less, and its packets are acknowledged however late the hub runs.
 func (s *server) admitLanes() bool {
-	if turns := s.turns.Load(); turns == nil || turns.mayWait() || s.budget.Short() || s.lanes.Load() >= int64(s.limits.Devices) {
+	if turns := s.turns.Load(); turns == nil || turns.busy() || s.lanes.Load() >= int64(s.limits.Devices) {
 		return false
 	}
 	s.budget.Spend(budget.Handshake, budget.HandshakeCost)

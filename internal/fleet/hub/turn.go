@@ -159,7 +159,7 @@ func (t *turns) join(raw net.Conn) error {
 	short := len(t.open) > t.lineLimit()
 	if bytes.Contains(first, []byte(wire.Express)) || (short || t.mayWait()) && t.store.awaited.sent(first, &w.known, maxAwaited) {
 		q = &t.express
-	} else if short {
+	} else if short || bytes.Contains(first, []byte(wire.Optional)) && t.busy() {
 		t.metrics.shed.Add(1)
 		return errFull
 	}
@@ -176,6 +176,9 @@ func (t *turns) mayWait() bool {
 	defer t.mu.Unlock()
 	return t.usual.active > t.limits.Handshakes/2 || time.Now().Before(t.opens)
 }
+
+// busy reports whether the hub should take on no work that can be left.
+func (t *turns) busy() bool { return t.mayWait() || t.budget.Short() }
 
 // hold keeps a client in line for another turnWait, or drops it.
 func (t *turns) hold(w *waiter) {

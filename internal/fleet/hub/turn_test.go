@@ -69,6 +69,33 @@ func TestADeviceKeepsItsPlaceInALongLine(t *testing.T) {
 	})
 }
 
+func TestADeviceThatHasAHubWaitsUntilABetterOneIsNoLongerBusy(t *testing.T) {
+	hubtest.Run(t, 2, func(t *testing.T, o *hubtest.Org) {
+		d := o.Circle("bob", "moved", "waking")
+		d[1].Stop()
+		o.Hubs = o.Ranked(d[0])
+		o.Limits.Handshakes = 4
+		o.Hubs[0].Stop()
+		o.Pass(time.Second)
+		o.Hubs[0].Start()
+		o.Pass(2 * time.Second)
+		for i := range 100 { // Each keeps three turns of the four.
+			stall(t, o, 3)
+			if i == 90 {
+				o.Start(d[1])
+			}
+			o.Pass(400 * time.Millisecond)
+		}
+		if d[0].Attached() != o.Hubs[1].Addr || d[1].Attached() != o.Hubs[0].Addr {
+			t.Fatalf("the device that had a hub is at %q, and the one that had none at %q", d[0].Attached(), d[1].Attached())
+		}
+		o.Pass(2 * time.Minute)
+		if d[0].Attached() != o.Hubs[0].Addr {
+			t.Errorf("the device has stayed at %q", d[0].Attached())
+		}
+	})
+}
+
 func TestAnEvictionFetchesAMemberOutOfTheLine(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		d := o.Circle("ann", "desk", "stolen")

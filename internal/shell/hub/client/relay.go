@@ -53,7 +53,7 @@ func (c *Client) DialStandby(ctx context.Context, peer circle.DeviceID) (net.Con
 	if hub == nil || !c.Online(peer) {
 		return nil, "", wire.ErrAbsent
 	}
-	stream, err := openStream(ctx, c.cfg.Network, c.cfg.Key, *hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
+	stream, err := openStream(wire.Optionally(ctx), c.cfg.Network, c.cfg.Key, *hub, &wire.Dial{Circle: c.cfg.Circle, Peer: peer})
 	return stream, hub.Addr, err
 }
 

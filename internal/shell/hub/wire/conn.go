@@ -35,6 +35,16 @@ const (
 // puts their handshakes in a queue apart from the devices'.
 const Express = "lockbox-express"
 
+// Optional is offered likewise for a connection that the device can do without for now. A busy hub drops it before the handshake.
+const Optional = "lockbox-optional"
+
+type optionalKey struct{}
+
+// Optionally makes the connections that Open dials with it Optional.
+func Optionally(ctx context.Context) context.Context {
+	return context.WithValue(ctx, optionalKey{}, true)
+}
+
 // Protocols are the versions of the hub protocol, the newest first.
 var Protocols = []string{link.ProtoHub, link.ProtoHub4, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
 
@@ -155,6 +165,9 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 		hints = []string{Express}
 	case *Attach:
 		hints = []string{AliasOf(hello.Circle, circle.IDOf(d.key)).hint()}
+	}
+	if ctx.Value(optionalKey{}) != nil {
+		hints = append(hints, Optional)
 	}
 	c, err := d.connect(ctx, hints...)
 	var answer *T
