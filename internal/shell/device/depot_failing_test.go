@@ -106,21 +106,39 @@ func TestADeviceReturnsToAKeeperThatHasCaughtUp(t *testing.T) {
 		c.cramped.Store(&[]string{own})
 		a.up().put("report", "1", replica.Deposited)
 		a.down()
-		var toOwn atomic.Int64
-		c.tap.Store(new(func(packet []byte, from, to netip.AddrPort) bool {
-			if to.String() == own && !c.isHub(from) {
-				toOwn.Add(int64(len(packet)))
-			}
-			return true
-		}))
 		b.up()
 		time.Sleep(10 * lagTime)
 		b.reads("report", "1")
 		c.cramped.Store(nil)
 		time.Sleep(10 * time.Minute)
-		toOwn.Store(0)
-		if c.deposit(b, 500_000); toOwn.Load() < 500_000 {
-			c.t.Errorf("the nearest keeper got %d bytes of a deposit", toOwn.Load())
-		}
+		c.depositsAt(b, own)
 	})
+}
+
+func TestADeviceReturnsToAKeeperThatHasRoomAgain(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _, own := c.nodes[0], c.nodes[1].down(), c.keepers()[0].Addr
+		c.deposit(a, noteSize)
+		c.cramped.Store(&[]string{own})
+		c.deposit(a, noteSize)
+		c.cramped.Store(nil)
+		time.Sleep(10 * time.Minute)
+		c.depositsAt(a, own)
+	})
+}
+
+// depositsAt fails unless a device's next deposit goes to one keeper.
+func (c *campus) depositsAt(n *node, keeper string) {
+	c.t.Helper()
+	const size = 500_000
+	var got atomic.Int64
+	c.tap.Store(new(func(packet []byte, from, to netip.AddrPort) bool {
+		if to.String() == keeper && !c.isHub(from) {
+			got.Add(int64(len(packet)))
+		}
+		return true
+	}))
+	if c.deposit(n, size); got.Load() < size {
+		c.t.Errorf("%s got %d bytes of a deposit", keeper, got.Load())
+	}
 }

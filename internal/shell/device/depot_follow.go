@@ -14,22 +14,31 @@ const quietDepot, handOverTime = time.Second, 5 * time.Second
 
 // follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
 // from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
-// A keeper that stands in for a late one is left too, if the device's hub proves not to have gone.
+// A keeper that stands in for a late one is left too, if the device's hub proves not to have gone. Whatever
+// else has led the device away from its own keeper, it tries that again later, once the call is at rest.
 func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
 	var movedAt time.Time
-	var again <-chan time.Time
+	var again, back <-chan time.Time
 	if c.astray {
 		movedAt, again = time.Now(), time.After(0)
 	} else if c.standsIn {
 		again = time.After(handOverTime)
-	} else if wait := c.lagging.shunsFor(c.hub.Attached()); wait > 0 {
-		again = time.After(wait)
+	}
+	if !c.isAttached(keeper) {
+		back = time.After(c.detour.pause())
 	}
 	for ctx.Err() == nil {
 		select {
 		case <-c.attached:
 			movedAt, c.astray = time.Now(), !c.isAttached(keeper)
 		case <-again:
+		case <-back:
+			if wait := max(time.Until(time.Unix(0, l.usedAt.Load()).Add(quietDepot)), c.lagging.left(c.hub.Attached())); wait > 0 {
+				back = time.After(wait)
+				continue
+			}
+			c.detour.lengthen()
+			back = time.After(c.detour.pause())
 		case <-c.moved:
 			l.end(errNearerDepot)
 		case <-c.watch.Lapsed():
@@ -38,10 +47,13 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 			}
 		case <-ctx.Done():
 		}
-		if c.isAttached(keeper) || !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) {
+		if c.isAttached(keeper) {
+			back = nil
 			continue
-		} else if wait := c.lagging.shunsFor(c.hub.Attached()); wait > 0 {
-			again = time.After(wait)
+		} else if back == nil {
+			back = time.After(c.detour.pause())
+		}
+		if !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) || c.lagging.left(c.hub.Attached()) > 0 {
 			continue
 		}
 		wait := min(time.Until(time.Unix(0, l.stayUntil.Load())), handOverTime-time.Since(movedAt))
@@ -54,26 +66,39 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 // A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried.
 const lagTime, lastLagTime = time.Second, 30 * time.Second
 
-// It then comes last for firstShun, since it may only be catching up after a cut, and each time again for twice as long.
+// A device keeps away from its own keeper for about firstShun, since that may only have been busy
+// or catching up after a cut. Each time again it is for twice as long.
 const firstShun, lastShun = 30 * time.Second, time.Hour
 
-// A laggard is the keeper that was last left for lacking what the others hold.
+// A shunning is how long that is by now.
+type shunning struct {
+	times int
+	last  time.Time
+}
+
+func (s *shunning) pause() time.Duration {
+	if time.Since(s.last) > 2*lastShun {
+		s.times = 0
+	}
+	return pace.Jitter(min(firstShun<<s.times, lastShun))
+}
+
+func (s *shunning) lengthen() { s.times, s.last = min(s.times+1, 8), time.Now() }
+
+// A laggard is the keeper that was last left for lacking what the others hold. It comes last for a while.
 type laggard struct {
+	shunning
 	addr  string
-	pause time.Duration
 	until time.Time
 }
 
 func (l *laggard) note(addr string) {
-	if addr != l.addr || time.Since(l.until) > lastShun {
-		l.addr, l.pause = addr, 0
-	}
-	l.pause = min(max(2*l.pause, firstShun), lastShun)
-	l.until = time.Now().Add(pace.Jitter(l.pause))
+	l.addr, l.until = addr, time.Now().Add(l.pause())
+	l.lengthen()
 }
 
-// shunsFor returns for how much longer a keeper comes last.
-func (l *laggard) shunsFor(addr string) time.Duration {
+// left returns for how much longer a keeper comes last.
+func (l *laggard) left(addr string) time.Duration {
 	if addr != l.addr {
 		return 0
 	}
