@@ -45,6 +45,23 @@ func TestALostHubsDevicesMoveWithNoHandshake(t *testing.T) {
 	}
 }
 
+func TestDevicesThatWereCutOffWithTheirHubStayThere(t *testing.T) {
+	inRegions(t, func(t *testing.T, o *hubtest.Org, hubs []*hubtest.Hub, d []*hubtest.Device) {
+		o.Cut(hubs[2].Host, hubs[0].Host, hubs[1].Host)
+		o.Cut("laptop", hubs[0].Host, hubs[1].Host)
+		o.Pass(time.Minute)
+		o.Heal()
+		o.Cut(hubs[2].Host, hubs[0].Host, hubs[1].Host) // The hubs find each other a little later.
+		for i := range 100 {
+			if i == 10 {
+				o.Heal()
+			}
+			o.Pass(200 * time.Millisecond)
+			expectAt(t, hubs[2], d[0])
+		}
+	})
+}
+
 func TestASilentStandbyHoldsUpNoMove(t *testing.T) {
 	inRegions(t, func(t *testing.T, o *hubtest.Org, hubs []*hubtest.Hub, d []*hubtest.Device) {
 		o.Cut(hubs[0].Host)

@@ -63,8 +63,9 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 	}
 }
 
-// A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried.
-const lagTime, lastLagTime = time.Second, 30 * time.Second
+// A keeper has lagTime to get what the others hold, or lastLagTime if they have all been tried. One that has served
+// the device for lateLagTime has that long: after a cut it lags for all its devices at once, and would lose them all.
+const lagTime, lateLagTime, lastLagTime = time.Second, 8 * time.Second, 30 * time.Second
 
 // A device keeps away from its own keeper for about firstShun, since that may only have been busy
 // or catching up after a cut. Each time again it is for twice as long.
@@ -107,15 +108,17 @@ func (l *laggard) left(addr string) time.Duration {
 
 // outgrow ends a call whose keeper goes on lacking what another in its reach holds, as when its disk is full.
 func (l *depotLink) outgrow(ctx context.Context, untried bool) {
-	patience := lastLagTime
-	if untried {
-		patience = lagTime
-	}
-	for {
+	for began := time.Now(); ; {
 		select {
 		case <-l.session.MayLag():
 		case <-ctx.Done():
 			return
+		}
+		patience := lagTime
+		if !untried {
+			patience = lastLagTime
+		} else if time.Since(began) > lateLagTime {
+			patience = lateLagTime
 		}
 		if pace.Sleep(ctx, patience) && l.session.Lags(patience) {
 			l.end(errLagging)
