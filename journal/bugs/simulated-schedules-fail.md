@@ -24,16 +24,16 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8300000131, of a later sweep | A save shows ahead of an earlier one | [Fixed](torn-envelope-revived-by-a-later-mark.md). |
 | 8600018557, at 1b88e08b | `sync` says that a file has no copy | [Fixed](metered-sync-calls-a-replaced-file-lost.md). |
 | 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost. |
-| 8600106373, at 4e5fa3fb | The same | **Open.** The file's deleter had also made a subdirectory, which went with the directory. By reading, `staysDeleted` takes that for a later save that may have had the file's bytes, and the check allows only a file beside it. Not tried: counting only files. Nothing is lost. |
-| 8600053269, `half-told-hard`, at 889d94c1 | The same | **Open**, in the check. A device deletes `a/c`, and `a` 17 ms later, while another moves `a`. That cannot be told from `rm -r a`, so the deleter refills both, as it is meant to. The mover had only an earlier version of the file, and `whyRefilled` wants it to have had this one. The excuse was left narrow. |
+| 8600106373, at 4e5fa3fb | The same | [Fixed](refill-takes-an-editor-for-a-tidier.md). A subdirectory passed for a save that may have had the file's bytes. |
+| 8600053269, `half-told-hard`, at 889d94c1 | The same | The check. A device deletes `a/c`, and `a` 17 ms later, while another moves `a`. That cannot be told from `rm -r a`, so the deleter refills both, as it is meant to. The mover had never had that version in effect, and had deleted an earlier one. `whyRefilled` now accepts that if the two deletions are one program's, with no change between them, and their author has made the refill. It has four doctored records. |
 | 8700500155, `tight-two`, at 7c8f320e | A small save is not called deposited | [Fixed](stand-in-misses-a-deletion-that-waits-here.md). |
 | 8510015558, `tight-late`, at 7f402411 | A file has not come after 22 rounds | [Fixed](unfilled-device-keeps-its-earlier-saves.md). |
 | 8510010848, `tight-late`; 8510010876, `tight-spare`, at 7f402411 | A small save is not deposited; the spare delays a file | [Fixed](room-that-was-never-taken-keeps-a-save-out.md). |
 | 8510010342, `tight-three`, at 7f402411 | Parcels go on long after the last save | The check. History had expired, and a device proposed a checkpoint, which check 5 allows. It could open only parcels with a slip for the anchor, and took any other for work. It now opens them with any recipient's key. |
 | 8600110147, at 7f402411 | A change is called deposited, and does not show | The check. Its author has been cut off while one member was evicted and another left, and both have joined again, so its slips are for tenures that have ended. The excuse `nobodyToCollect` saw a leave only until the key joined again. A second reader agreed that both end a tenure. The same test now also fails a device that admits what was sealed before such a leave. |
 | 8600046834, at 0777c7ce | An undo does not list a file that comes back | [Fixed](undo-lists-the-losing-rename.md). |
-| 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | **Open.** Nothing is lost, and a sixth round ends it. An author has lost a save's bytes, and its later changes wait for the waiver. That needs every member's denial, carried by the others. The members hold a later move that the author cannot fetch, so each new run takes the full set of answers for stale and asks again, which discards the denials. Not tried: keeping the denials across such a question. |
-| 8300031174, at 15696bd0 | A rename is gone | **Open**, by the trace in the check. The renamed bytes were on their author's disk and in the depot, and both were erased. The rename is said again on the file's earlier bytes. `whyBytesLost` excuses only bytes that are still listed. |
+| 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | [Fixed](question-is-renewed-before-its-answers-count.md). |
+| 8300031174, at 15696bd0 | A rename is gone | The check. The renamed bytes were on their author's disk and in the depot, and both were erased. The rename is said again on the file's earlier bytes, so nothing lists the lost ones. `whyBytesLost` now also takes a rename whose bytes were on one device and have been waived. It still needs a fault that struck them, and has three more doctored records. |
 | 8600100021, at 4ee60b32 | A change of mode is called deposited, and does not show | [Fixed](change-of-mode-deposited-ahead-of-its-bytes.md). |
 | 8600105828, at 9ae53783 | The devices never go quiet | [Fixed](merge-undoes-a-complete-deposit.md). |
 | 8600027151, at af5cf34b | A change is called deposited, and does not show | The check. The verdict was true, six seconds earlier. It named two holders and so was left to the checks of synced, which the save was not. Such a verdict is now rehearsed at once. |

@@ -131,6 +131,27 @@ func TestMembersVouchForACheckpointsVersionsOneAtATime(t *testing.T) {
 	}
 }
 
+// The last answer comes with a member that is online, and so has to answer afresh.
+func TestAQuestionIsNotRenewedBeforeTheMemberInReachHasAnswered(t *testing.T) {
+	h := empty()
+	h.Copies.Peers[0].Content = x
+	m := &Machine{Memory: Memory{Filled: true}, erased: x}
+	m.ask(h, 0, true, x)
+	asked := m.ownQuestion(h)
+	asked.Held, asked.Answered = x, []circle.DeviceID{{1}, {2}}
+	m.HearQuestions(h, []Question{asked})
+	scene := meeting(h, 0, whole)
+	connecting := *scene
+	connecting.Sources, connecting.Depot = nil, true
+	if m.reviewQuestions(h, &connecting); len(m.ownQuestion(h).Answered) != 2 {
+		t.Fatal("the answers are discarded before they can count")
+	}
+	m.hear(h, scene)
+	if m.reviewQuestions(h, scene); m.ownQuestion(h).Serial == asked.Serial {
+		t.Fatal("it does not ask again for what a member had")
+	}
+}
+
 // The lost save's author may be the one that asks, and waives it only once the peer's answer has been carried to it.
 func TestAMarkThatWaitsBehindALostSaveHoldsUpNoAnswer(t *testing.T) {
 	h, peer := empty(), &copies.Report{Firm: y}
