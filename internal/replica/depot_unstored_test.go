@@ -48,6 +48,9 @@ func TestStartOnAFullDiskRefusesWhatTheDepotHasChanged(t *testing.T) {
 			t.Errorf("listing %q meets %v", path, err)
 		}
 	}
+	if !b.Status().Starved {
+		t.Error("the status does not tell")
+	}
 	if err := b.Unfitting(); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("a sync ends with %v", err)
 	}

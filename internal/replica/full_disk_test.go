@@ -182,8 +182,11 @@ func TestStartOnAFullDiskRefusesWhatHasChanged(t *testing.T) {
 			t.Errorf("%s: %v", path, a.ReadyFor(impatient, folder.DirID{}, path))
 		}
 	}
+	if !a.Status().Starved {
+		t.Error("the status does not tell")
+	}
 	*full = false
-	if w.run(time.Minute); !a.readyFor("edited") || a.Starved() {
+	if w.run(time.Minute); !a.readyFor("edited") || a.Starved() || a.Status().Starved {
 		t.Error("it still doubts, with room")
 	}
 	a.wantFile("edited", []byte("again"))

@@ -66,6 +66,8 @@ type Status struct {
 	Foreign []string
 	// DiskFull says that nothing more can be fetched, and Refusing that nothing can be saved either.
 	DiskFull, Refusing bool
+	// Starved says that some names are refused, since the news of them has not fitted.
+	Starved bool
 	// Unfit counts the files that wait for room on this disk, and UnfitPaths names a few.
 	Unfit      int
 	UnfitPaths []string
@@ -136,6 +138,7 @@ func (r *Replica) status() Status {
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
 		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Foreign: r.attic.foreign,
 		DiskFull: r.space.KnownFull() || r.wants.short() && !r.space.Fits(smallFile), Refusing: r.space.KnownFull(), PinsLost: r.pins.Lost(),
+		Starved:    r.catchUp.Starved && r.catchUp.ExpectsHeaders(),
 		Unshielded: r.historian.unshieldedDevices(), Outdated: r.outdatedMembers(),
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),

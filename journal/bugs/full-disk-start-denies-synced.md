@@ -24,4 +24,6 @@
 
 **Fix.** The parcels that wait in memory are open, so they say which names and files they change. Those are refused, and `sync` fails. Past 64 MiB of them every name is. The doubt lasts until they are stored: the first try ended it once there was room, and served the old file in between. The second read the session's own list, which is empty during a retry or a new dial: of 28,000 reads then, 187 got the old file.
 
-**Test.** `TestStartOnAFullDiskRefusesWhatTheDepotHasChanged`.
+`status` at first still began "Safe to close the lid" there, though offline the old files would be served. It now begins "Not up to date", and exits as for any state that is not safe.
+
+**Tests.** `TestStartOnAFullDiskRefusesWhatTheDepotHasChanged`, `TestADeviceThatRefusesNamesIsNotCalledSafe`.

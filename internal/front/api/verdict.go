@@ -104,6 +104,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = vanished
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
+	case known.Starved:
+		s.Verdict = "Not up to date: this device's disk has had no room for the others' changes, so it refuses the files that they touch. Free some space."
 	case s.PinnedAbsent > 0:
 		s.Verdict = "Not ready to go offline: " + s.AwaitedPins()
 	default:
