@@ -22,6 +22,8 @@ type line struct {
 	frozen   [lane.Count]bool
 	oldHub   bool
 	up, down int
+	// short has the depot say that another keeper is silent.
+	short bool
 	// ahead is how many more frames it reads before it hands any over.
 	ahead int
 	err   error
@@ -58,6 +60,8 @@ func (l *line) pull(conn *hub.Conn) (frames [][]byte) {
 		}
 		if l.oldHub {
 			frame = withoutRooms(frame)
+		} else if l.short {
+			frame = calledShort(frame)
 		}
 		frames, l.down = append(frames, frame), l.down+len(frame)
 	}
@@ -68,6 +72,15 @@ func withoutRooms(frame []byte) []byte {
 	f, _ := new(parcel.Codec).Parse(frame)
 	if page, ok := f.(*parcel.Listing); ok {
 		return (&parcel.Codec{Before5: true}).Append(nil, page)
+	}
+	return frame
+}
+
+func calledShort(frame []byte) []byte {
+	f, _ := new(parcel.Codec).Parse(frame)
+	if page, ok := f.(*parcel.Listing); ok {
+		page.Short = true
+		return new(parcel.Codec).Append(nil, page)
 	}
 	return frame
 }
