@@ -264,6 +264,7 @@ func Open(cfg Config) (*Replica, error) {
 	}
 	r.measureHolds()
 	r.committer.begin()
+	r.depot.earlierSaves = r.unsettledSaves()
 	r.catchUp.begin()
 	if err := r.adoptUnits(); err != nil {
 		r.snapshots.close()

@@ -31,6 +31,8 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8510010848, `tight-late`; 8510010876, `tight-spare`, at 7f402411 | A small save is not deposited; the spare delays a file | [Fixed](room-that-was-never-taken-keeps-a-save-out.md). |
 | 8510010342, `tight-three`, at 7f402411 | Parcels go on long after the last save | The check. History had expired, and a device proposed a checkpoint, which check 5 allows. It could open only parcels with a slip for the anchor, and took any other for work. It now opens them with any recipient's key. |
 | 8600110147, at 7f402411 | A change is called deposited, and does not show | The check. Its author has been cut off while one member was evicted and another left, and both have joined again, so its slips are for tenures that have ended. The excuse `nobodyToCollect` saw a leave only until the key joined again. A second reader agreed that both end a tenure. The same test now also fails a device that admits what was sealed before such a leave. |
+| 8800020830, at de4bc609 | A replaced version is back, as a conflict copy | **Open**, like 7710008494 below. A moved directory was refilled, and an edit of one of its files came two minutes later. By then no history said that the file was a refill and not a user's restore. Both stay. |
+| 8800015373, at c7b8fdbf | Content is due at the depot, and not in stock | [Fixed](unfilled-device-keeps-its-earlier-saves.md). |
 | 8600046834, at 0777c7ce | An undo does not list a file that comes back | [Fixed](undo-lists-the-losing-rename.md). |
 | 8700002845, at 7d6640fe | Devices that meet in pairs are not level after five rounds | [Fixed](question-is-renewed-before-its-answers-count.md). |
 | 8300031174, at 15696bd0 | A rename is gone | The check. The renamed bytes were on their author's disk and in the depot, and both were erased. The rename is said again on the file's earlier bytes, so nothing lists the lost ones. `whyBytesLost` now also takes a rename whose bytes were on one device and have been waived. It still needs a fault that struck them, and has three more doctored records. |

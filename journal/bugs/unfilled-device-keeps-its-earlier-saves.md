@@ -9,4 +9,6 @@ Here the fill waited for the save in turn: a member had a mark for a version tha
 
 **Fix.** It also deposits the changes that its root record calls its own, if they are not synced or no member is known to have them.
 
+At first that set was worked out afresh each time. It then shrank under a plan that had counted on it, which seed 8800015373 at c7b8fdbf caught. It is now taken once, at the start.
+
 **Test.** `TestANewcomerThatIsNotFilledDepositsTheSavesOfEarlierRuns`.
