@@ -315,6 +315,28 @@ func TestASleepWaitsForAParcelThatTheDepotHasLackedAChunkOf(t *testing.T) {
 	}
 }
 
+func TestAPartThatTheDepotHasLackedAChunkOfStaysAheadOfALargerFile(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop, clip := n[0], n[1], random(3*tight/2)
+	laptop.put("clip", clip)
+	laptop.put("film", random(3*tight))
+	w.sit(laptop, desktop)
+	l := w.dial(laptop)
+	var part *load
+	w.stepUntil(func() bool {
+		i := slices.IndexFunc(l.session.loads, func(x *load) bool { return x.Part != nil && len(x.unsent) > 0 })
+		if i >= 0 {
+			part = l.session.loads[i]
+		}
+		return i >= 0
+	})
+	part.unsent = part.unsent[1:]
+	w.run(time.Minute)
+	l.hangUp()
+	w.sit(desktop)
+	desktop.wantFile("clip", clip)
+}
+
 func TestPartsThatAMemberHasNoUseForLeaveItRoom(t *testing.T) {
 	w, n := tightTown(t, "laptop", "desktop", "spare")
 	laptop, desktop, second := n[0], n[1], random(2*tight)

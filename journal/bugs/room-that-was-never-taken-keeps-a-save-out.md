@@ -13,4 +13,4 @@ In the second seed the depot said that it had a chunk, in a copy for the spare, 
 
 **Not chosen.** Weighing as nothing what the listing names. It may be there only as a difference, or at a lower worth.
 
-**Tests.** `TestWhatIsDepositedAgainForANewcomerKeepsNoSaveOut`, and `TestAPartThatHasLostAChunkToAnotherSaveKeepsItsPlace`, which only replays the seed.
+**Tests.** `TestWhatIsDepositedAgainForANewcomerKeepsNoSaveOut`, `TestAPartThatTheDepotHasLackedAChunkOfStaysAheadOfALargerFile`, and `TestAPartThatHasLostAChunkToAnotherSaveKeepsItsPlace`, which replays the second seed.
