@@ -42,8 +42,12 @@ type Extraction struct {
 	units    []*stagedUnit
 	root     *os.Root
 	failures Failures
+	filling  chan struct{}   // has one for each file whose bytes are being written
 	disk     *localname.Disk // nil until a name makes that matter
 }
+
+// leafWriters mostly wait for the disk, which takes many fsyncs at once in the time of few.
+const leafWriters = 64
 
 // A directory is one that the extraction has made or checked.
 type directory struct {
@@ -79,7 +83,8 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 		leaves  = make(chan leaf, 64)
 		writers sync.WaitGroup
 	)
-	for range workers() {
+	x.filling = make(chan struct{}, workers())
+	for range leafWriters {
 		writers.Go(func() { x.writeLeaves(leaves) })
 	}
 	for it, err := range tree {

@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
@@ -83,6 +84,9 @@ func renameIfFree(dir *os.Root, from, to string) error {
 }
 
 func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {
+	x.filling <- struct{}{}
+	filled := sync.OnceFunc(func() { <-x.filling })
+	defer filled()
 	f, err := dir.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL|neverBlock, 0o600)
 	if err != nil {
 		return err
@@ -96,6 +100,7 @@ func (x *Extraction) writeFile(dir *os.Root, name string, it *Item) error {
 	if err == nil {
 		err = x.finish(dir, name, f, it)
 	}
+	filled()
 	if err == nil {
 		err = f.Sync()
 	}
