@@ -56,6 +56,18 @@ func allowGrowth() {
 	debug.SetGCPercent(int(max(40, 100*room/max(metric("/gc/heap/live:bytes"), smallest))))
 }
 
+// collectSeldom is for a command that makes much garbage with a small heap. It runs until ctx ends.
+func collectSeldom(ctx context.Context) {
+	for {
+		allowGrowth()
+		select {
+		case <-ctx.Done():
+			return
+		case <-nextCollection():
+		}
+	}
+}
+
 func nextCollection() <-chan struct{} {
 	collected := make(chan struct{})
 	runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
