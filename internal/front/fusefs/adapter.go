@@ -80,7 +80,9 @@ func (a *adapter) putAttr(out *fuse.Attr, attr *mount.Attr) {
 		Ino: attr.Ino, Mode: attr.Mode, Owner: a.owner, Nlink: attr.Links,
 		Size: uint64(attr.Size), Blocks: uint64(attr.Size+511) / 512,
 	}
-	if attr.Size > blockSize {
+	if attr.Copying { // Other writers would take that for the size of their buffers, and so keep more back.
+		out.Blksize = maxTransfer
+	} else if attr.Size > blockSize {
 		out.Blksize = blockSize
 	}
 	mtime, ctime := time.Unix(0, attr.MTime), time.Unix(0, attr.CTime)

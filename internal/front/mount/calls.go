@@ -113,6 +113,8 @@ type ListCall struct {
 type Attr struct {
 	// Cache says that these may be kept until the Conn is told to drop them.
 	Cache bool
+	// Copying says that a copier is writing it, which gains by the largest writes.
+	Copying bool
 
 	Ino          uint64
 	Mode         uint32 // with the type
