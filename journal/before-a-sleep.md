@@ -21,7 +21,7 @@ In a third try, with the host's load near 80 on 32 cores, the 4.5 s ran out with
 |---|---|---|
 | From the warning | Saves what is open, and deposits | The same |
 | Until the user's other delay inhibitors are gone, or 60% (40% if it locks) | Leaves the mount alone | The same |
-| Then | Pauses the mount's programs, and deposits what they saved | Ends waits for content, unmounts, and deposits until 55% at most |
+| Then | Pauses the mount's programs, and deposits what they saved | Ends waits for content, unmounts, and deposits for a further 40%, until 55% at most |
 | Until 90% | | Erases its keys, and then tells the hubs |
 
 - **All programs are spared, and not only an inhibitor's holder.** The holder may be `systemd-inhibit` or a sandbox's proxy, and not the writer. Other users' inhibitors do not count: NetworkManager's waits for ours.
@@ -30,5 +30,6 @@ In a third try, with the host's load near 80 on 32 cores, the 4.5 s ran out with
 
 ## Wrong guesses
 
+- One deadline at 55% seemed to leave enough. But in the guest, on a host with a load near 90, closing, `execve` and erasing take 1.5 to 2 s. A dead network then made the lock take 4.6 and 4.8 s, and once, with a deposit under way and an image being built beside it, the guest slept first. So the network gets 40%, unless programs have used some of that. With a load near 230, a dead network then took 3.7 s, a deposit or a program that saves 4.1 s, and a lock alone 1.6 to 2.4 s.
 - The three waits seemed to be all that the network could cost. A test with a reader of an absent file then showed [20 s more](bugs/waiting-reader-holds-up-a-lock.md).
 - The first draft let the D-Bus library convert logind's limit. A stand-in that answered with a descriptor gave it a limit of microseconds.

@@ -16,9 +16,9 @@ import (
 	"lockbox/internal/shell/notify"
 )
 
-// A device that locks gives other programs the first share of the time before a sleep, and stops waiting for the
-// network after the second. The rest is for erasing its keys, and then for the word of the lock.
-const lockProgramsShare, lockNetworkShare = 0.4, 0.55
+// A device that locks gives other programs a share of the time before a sleep, and then the network one, but
+// no more than lockWaitsShare to both. The rest is for erasing its keys, and then for the word of the lock.
+const lockProgramsShare, lockNetworkShare, lockWaitsShare = 0.4, 0.4, 0.55
 
 // followSleep has a device send its last changes before each sleep, and reconnect after it, until
 // ctx ends. One that locks for the sleep ends ctx meanwhile, and sends the rest as it closes.
@@ -59,8 +59,9 @@ func (l *lifetime) sleep(ctx context.Context, w logind.Warning) {
 		l.want(device.Sleep)
 	} else if d.Latch().NeedsHub() {
 		l.warning.Store(&w)
-		d.Hurry(w.After(lockNetworkShare), w.Delay != nil)
-		w.AwaitPrograms(l.open, lockProgramsShare)
+		d.Hurry(w.After(lockWaitsShare), w.Delay != nil)
+		waited := w.AwaitPrograms(l.open, lockProgramsShare).Sub(w.At)
+		d.Hurry(w.After(lockNetworkShare).Add(waited), w.Delay != nil)
 		d.Latch().Want(device.Sleep)
 	} else {
 		return

@@ -42,7 +42,7 @@ func (h *haste) limit(ctx context.Context, most time.Duration) (context.Context,
 }
 
 // Hurry says that the device is to close before a sleep. Close, even if it has begun, then waits for the network
-// only until a deadline. With leaveWord it leaves the word of the lock to the caller: see Latch.Unsent.
+// only until the earliest deadline given. With leaveWord it leaves the word of the lock to the caller: see Latch.Unsent.
 func (d *Device) Hurry(deadline time.Time, leaveWord bool) {
 	d.haste.leavesWord.Store(leaveWord)
 	d.haste.sleeps.Store(true)
