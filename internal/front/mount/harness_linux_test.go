@@ -82,6 +82,10 @@ func newDevice(t *testing.T, w *proctest.World, name string) *device {
 // kill leaves a dead mount behind, until the next start or the end of the test.
 func (d *device) kill() {
 	d.Kill()
+	d.unmountAtTheEnd()
+}
+
+func (d *device) unmountAtTheEnd() {
 	d.t.Cleanup(func() { _ = exec.Command("fusermount3", "-uz", d.dir).Run() })
 }
 

@@ -109,7 +109,9 @@ func TestSyncfsFailsIfTheDiskHas(t *testing.T) {
 			if got := p.answerTo("syncfs"); got != "EIO" {
 				t.Errorf("with a failed disk, syncfs gives %q", got)
 			}
-			d.kill()
+			_ = d.Signal(os.Kill) // It ends by itself a moment after its disk has failed.
+			d.Exited()
+			d.unmountAtTheEnd()
 		})
 	}
 }
