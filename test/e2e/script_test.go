@@ -56,7 +56,7 @@ func TestDemo(t *testing.T) {
 	n := w.Node("visitor")
 	must(t, os.Mkdir(w.Path("temp"), 0o700))
 	n.Env = append(n.Env, "TMPDIR="+w.Path("temp"))
-	if story := n.Run("demo"); !strings.Contains(story, "All 18 checks passed") {
+	if story := n.Run("demo"); !strings.Contains(story, "All 20 checks passed") {
 		t.Errorf("the demo said:\n%s", story)
 	}
 	if left := w.ReadTree(w.Path("temp")); len(left) > 0 {

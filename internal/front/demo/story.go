@@ -32,7 +32,7 @@ func (d *demo) story() []chapter {
 	devices := append(d.survivors(), d.laptop)
 	documents, notes := newTree("documents", folderFiles, 4096), newTree("notes", staleFiles, 1024)
 	report, drafts := newTree("report", daysFiles, 20_000), newTree("drafts", daysFiles, 20_000)
-	letters := newTree("letters", daysFiles, 20_000)
+	slides, letters := newTree("slides", daysFiles, 20_000), newTree("letters", daysFiles, 20_000)
 	up := func(m *machine.Machine) error { return m.Up() }
 	return []chapter{
 		{"Start three hubs, and a circle of four devices for Ada", []step{
@@ -116,10 +116,11 @@ func (d *demo) story() []chapter {
 			}),
 		}},
 		{"On a trip the tablet is stolen, with her other devices off at home. Ada buys a spare", []step{
-			func() error {
-				return d.tablet.Await("could be rescued", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Works })
-			},
-			each((*machine.Machine).Kill, d.survivors()...),
+			each((*machine.Machine).Kill, d.desktop, d.server),
+			d.put(d.tablet, slides, "deposited"),
+			d.awaitKept(d.tablet),
+			d.tablet.Kill,
+			d.check("unread", "no hub's disk shows what it keeps for a rescue", hides(slides, d.hubs...)),
 			func() error { return d.admin.Run("admin", "evict", "ada", "tablet", "--yes") },
 			func() error {
 				return d.spare.Rescue(d.hubs[0].Addr, "ada", d.desktop.Phrase, d.admin, "--before", "tablet=now")
@@ -129,13 +130,19 @@ func (d *demo) story() []chapter {
 				s, err := d.spare.Status()
 				return slices.Contains(s.Members, d.spare.ID) && !slices.Contains(s.Members, d.tablet.ID), err
 			}),
+			d.check("reopened", "with no other device on, it opens her documents, and the slides that only the tablet had", func() (bool, error) {
+				if ok, err := d.holds(d.spare, slides)(); !ok {
+					return false, err
+				}
+				return d.holds(d.spare, documents)()
+			}),
 			d.put(d.spare, letters, "deposited"),
 		}},
 		{"Back at home she switches the others on", []step{
 			each(up, d.desktop, d.server),
 			func() error { return machine.Settle(d.desktop, d.server, d.spare) },
-			d.check("whole", "the spare has the whole folder", d.holds(d.spare, documents)),
-			d.check("returned", "the desktop has what she wrote on the trip", d.holds(d.desktop, letters)),
+			d.check("inherited", "the server has the tablet's slides", d.holds(d.server, slides)),
+			d.check("returned", "the desktop has what she wrote on the spare", d.holds(d.desktop, letters)),
 		}},
 	}
 }
@@ -173,6 +180,19 @@ func (d *demo) others() []*machine.Machine {
 
 func (d *demo) awaitRewrap(m *machine.Machine) error {
 	return m.Await("has rewrapped", func(s api.Status) bool { return !slices.Contains(s.Members, d.laptop.ID) && s.StaleEnvelopes == 0 })
+}
+
+// awaitKept has a device shut its lid, once the hubs keep all its files for a rescue.
+func (d *demo) awaitKept(m *machine.Machine) step {
+	return func() error {
+		return machine.Poll(m.Name+" could be rescued, with all its files", func() error {
+			s, err := m.API.Sleep(context.Background(), machine.Patience)
+			if err == nil && (s.Rescue == nil || !s.Rescue.Works || s.Rescue.Kept < s.Files) {
+				err = fmt.Errorf("of its %d files: %+v", s.Files, s.Rescue)
+			}
+			return err
+		})
+	}
 }
 
 // sealedFor tests that the holders have wrapped every file in a directory for

@@ -27,7 +27,7 @@ func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
 	company, devices := rescuable(w, "ada", hostile)
 	lost, desk := devices[0], appoint(w, company, "desk", "helpdesk")
 	lost.Save("thesis", "chapter one")
-	lost.Sleep()
+	lost.Await("has left it for a rescue", func(api.Status) bool { return lost.Sleep().Rescue.Kept == 1 })
 	lost.Kill()
 	company.Hubs[0].Kill()
 
@@ -125,4 +125,44 @@ func TestAStandbyIsMadeAndEvictedOnThePages(t *testing.T) {
 	helpdesk.inspect("evict-since")
 	helpdesk.press("Evict it")
 	helpdesk.sees("has the owner phrase", "They could not be rescued")
+}
+
+func TestARescueThatPassedOverTheLaptopIsRunAgain(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, devices := rescuable(w, "ada", "laptop")
+	lost := devices[0]
+	lost.Save("thesis", "chapter one")
+	lost.Await("has left it for a rescue", func(api.Status) bool { return lost.Sleep().Rescue.Kept == 1 })
+	lost.Kill()
+	company.Admin.Run("admin", "evict", "ada", "laptop", "--yes")
+
+	fresh := newUser(t, w, "ada")
+	b := launch(t, w, "ada", fresh)
+	ask := func(button string) {
+		b.press(button)
+		b.retype("The address of a hub", company.Hubs[0].Addr)
+		b.retype("Your name", "ada")
+		b.retype("Owner phrase", lost.Phrase)
+		b.retype("What to call", "fresh")
+		b.enter()
+	}
+	ask("Get my folder back")
+	b.sees("Call your helpdesk")
+	company.Admin.Run("admin", "approve-rescue", "ada", "--yes", "--code", b.eval(`document.getElementById("code").innerText`))
+	b.sees("Which devices are lost?")
+	b.fill("laptop", " ")
+	b.press("Finish")
+	b.sees("has no folder yet")
+	b.press("Go to the overview")
+	b.sees("Go on without it")
+
+	ask("Run the rescue again")
+	b.sees("Which devices are lost?")
+	b.lacks("fresh")
+	b.setTime("[type=datetime-local]", nextSecond())
+	b.press("Finish")
+	b.sees("fresh is ready")
+	b.lacks("has no folder yet")
+	wantContent(t, fresh, "thesis", "chapter one")
 }
