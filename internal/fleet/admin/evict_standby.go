@@ -29,7 +29,23 @@ type Suspect struct {
 // PhraseKnown follows the eviction of any Suspect.
 const PhraseKnown = "Whoever admitted those has the owner phrase, so the user needs a new one: `lockbox phrase`, or `lockbox phrase --forgotten`."
 
-func (t target) suspects(since time.Time) []circle.Device {
+// suspects returns what goes with a target that was lost at some time. Standbys are spared if the circle would
+// otherwise end: a time that is only too cautious must not cost a user all that the hubs keep for them.
+func (t target) suspects(since time.Time) (going, spared []circle.Device) {
+	going = t.admittedSince(since)
+	stays := func(d circle.Device) bool {
+		return d.ID != t.device.ID && !slices.ContainsFunc(going, func(other circle.Device) bool { return other.ID == d.ID })
+	}
+	if slices.ContainsFunc(t.Log.Members(), stays) || slices.ContainsFunc(t.Log.Serving(), stays) {
+		return going, nil
+	}
+	return slices.DeleteFunc(going, func(d circle.Device) bool { return t.Log.Serves(d.ID) }), t.Log.Serving()
+}
+
+const sparedStandby = "The standby was made since that time, but is NOT evicted: no device is left, and all that the hubs keep for its owner would go with it. " +
+	"Have them run `lockbox rescue` at once. If a thief may have made it and that cannot wait, `lockbox admin evict USER --standby` ends the circle."
+
+func (t target) admittedSince(since time.Time) []circle.Device {
 	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{t.device.ID: since}}
 	if t.standbys != nil && t.standbys.of[t.Log.ID()] != nil {
 		loss.Lodged = map[circle.DeviceID]time.Time{}
@@ -52,7 +68,7 @@ func (t target) standbyNotes(alsoGoing []string) (notes []string) {
 		if lodged := t.standby(d).Lodged; !lodged.IsZero() {
 			date = "on " + spell(lodged)
 		}
-		notes = append(notes, "It made the circle's standby "+date+", and that stays. If it was lost before then, say when, and the standby is evicted too.")
+		notes = append(notes, "It made the circle's standby "+date+", and that stays. If it was lost before then, a thief has the owner phrase: say when it was lost.")
 	}
 	return notes
 }
@@ -65,15 +81,23 @@ func (v *view) staysRescuable(going []string) bool {
 // previewSince is preview for a target that goes with all that it has admitted since a time, unless that is zero.
 func (t target) previewSince(since time.Time, alsoGoing []string) *Preview {
 	var suspects []Suspect
+	var going, spared []circle.Device
 	if !since.IsZero() {
-		for _, d := range t.suspects(since) {
-			suspects, alsoGoing = append(suspects, Suspect{d.ID.String(), t.Log.Label(d.ID), d.Standby}), append(slices.Clip(alsoGoing), d.ID.String())
-		}
+		going, spared = t.suspects(since)
+	}
+	for _, d := range going {
+		suspects, alsoGoing = append(suspects, Suspect{d.ID.String(), t.Log.Label(d.ID), d.Standby}), append(slices.Clip(alsoGoing), d.ID.String())
 	}
 	p := t.preview(alsoGoing)
-	p.since, p.Suspects, p.MayHaveSuspects = since, suspects, len(t.suspects(time.Time{})) > 0
+	if len(spared) > 0 {
+		p.Warnings, p.Grave = append(p.Warnings, sparedStandby), append(p.Grave, sparedStandby)
+	}
+	p.since, p.Suspects, p.MayHaveSuspects = since, suspects, len(t.admittedSince(time.Time{})) > 0
 	for _, s := range suspects {
 		warning := s.Label + " is evicted too, since it was admitted by way of this device after that time."
+		if s.Standby && !t.staysRescuable(alsoGoing) {
+			warning += " There is no rescue until one of the devices that stay has made another."
+		}
 		p.Warnings, p.Grave = append(p.Warnings, warning), append(p.Grave, warning)
 	}
 	return p
@@ -90,7 +114,8 @@ func (ev *Evictor) EvictSuspects(ctx context.Context, p *Preview) ([]Eviction, e
 	}
 	ev.logs.addStandbys(ctx, partial, t.view)
 	var targets []target
-	for _, d := range t.suspects(p.since) {
+	going, _ := t.suspects(p.since)
+	for _, d := range going {
 		targets = append(targets, target{t.view, d})
 	}
 	return ev.evictTogether(ctx, targets)

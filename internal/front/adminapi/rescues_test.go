@@ -40,8 +40,10 @@ func (w *world) rescue() {
 	w.Check(<-ended)
 	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"by":"helpdesk"`, `"released"`)
 
-	w.call("helpdesk", `GET /v1/evictions/preview?user=dee&device=notebook&since=1999-01-01T00:00:00Z`).is(200, `"standby":true`)
+	w.call("helpdesk", `GET /v1/evictions/preview?user=dee&device=notebook&since=1999-01-01T00:00:00Z`).is(200, "is NOT evicted")
+	w.call("helpdesk", `POST /v1/evictions {"user":"dee","device":"notebook","since":"1999-01-01T00:00:00Z"}`).is(200, "is NOT evicted")
+	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"works":true`)
 	w.call("helpdesk", `POST /v1/standby-evictions {"user":"dee","standby":"standby"}`).is(404)
 	w.call("helpdesk", fmt.Sprintf(`POST /v1/standby-evictions {"user":"dee","standby":"%v"}`, standby.Home.Device)).is(200, `"standby":true`)
-	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"works":false`)
+	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"items":[]`) // The circle has ended.
 }
