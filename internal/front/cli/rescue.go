@@ -26,6 +26,7 @@ type rescueCmd struct {
 	Before  []string      `placeholder:"DEVICE=TIME" sep:"none" help:"A device that is lost, and when you last had it, such as laptop=3h or laptop='2027-01-05 14:30'. It is evicted, and its work up to then is taken. Repeat it for more. Without it, you are asked."`
 	Timeout time.Duration `help:"How long to wait for the helpdesk. By default there is no limit."`
 	Yes     bool          `short:"y" help:"Do not ask for confirmation."`
+	Forgo   bool          `help:"Go on even if the time that you give loses all the files that the hubs keep."`
 	Empty   bool          `help:"On a rescued device that runs: stop waiting for the folder, and go on with an empty one."`
 }
 
@@ -73,7 +74,7 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	defer limit.Stop()
 	survivePipe()
 	done, err := device.Rescue{
-		Host: c.Org, User: c.User, Name: c.Name, Phrase: phrase, Progress: e.rescueProgress(),
+		Host: c.Org, User: c.User, Name: c.Name, Phrase: phrase, Progress: e.rescueProgress(), Forgo: c.Forgo,
 		Lost: func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error) {
 			limit.Stop()
 			return losses.of(log, self)
@@ -93,6 +94,8 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if err != nil && gavePhrase {
 		e.resultAfterPhrase(map[string]bool{"unconfirmed": true}, func() {})
 		return fmt.Errorf("keep both phrases: %w", err)
+	} else if errors.Is(err, device.ErrStandbyTooNew) {
+		return fmt.Errorf("%w. To give up those files instead, add --forgo", err)
 	} else if err != nil {
 		return explainRescue(err)
 	}
@@ -134,9 +137,9 @@ func explainRescue(err error) error {
 	case errors.Is(err, unlock.ErrWrongPhrase):
 		return fmt.Errorf("%w: check your name, and that the phrase is your newest", err)
 	case errors.Is(err, unlock.ErrNoStandby):
-		return fmt.Errorf("%w, so only one of your devices can let this machine in: run `lockbox invite` on a member", err)
+		return fmt.Errorf("%w: run `lockbox invite` on one of your devices", err)
 	case errors.Is(err, unlock.ErrSuspended), errors.Is(err, unlock.ErrOffboarded):
-		return fmt.Errorf("%w, and cannot be rescued: ask your helpdesk", err)
+		return fmt.Errorf("%w, so there is no rescue: ask your helpdesk", err)
 	}
 	return err
 }

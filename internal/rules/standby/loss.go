@@ -56,6 +56,19 @@ func (l Loss) Admitter(log *circle.Log) (circle.DeviceID, bool) {
 	}).ID, true
 }
 
+// Strands reports whether the admitter would be evicted along with every member but self. Its
+// inventories are all later than the loss, so none is taken, and afterwards nothing opens them.
+func (l Loss) Strands(log *circle.Log, admitter, self circle.DeviceID) bool {
+	going := map[circle.DeviceID]bool{}
+	for _, d := range l.Suspects(log) {
+		going[d.ID] = true
+	}
+	return going[admitter] && !slices.ContainsFunc(log.Members(), func(d circle.Device) bool {
+		_, lost := l.Since[d.ID]
+		return !lost && !going[d.ID] && d.ID != self
+	})
+}
+
 // PhraseKnown reports whether some suspects show that a thief has today's phrase.
 func PhraseKnown(log *circle.Log, suspects []circle.Device) bool {
 	return slices.ContainsFunc(log.Records(), func(r *circle.Record) bool {

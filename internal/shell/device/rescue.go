@@ -1,6 +1,7 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -33,6 +34,9 @@ const (
 	rescuePatience = 15 * time.Second
 )
 
+// ErrStandbyTooNew stops a rescue that would evict the only key to its user's files.
+var ErrStandbyTooNew = errors.New("all that the hubs keep of your files is sealed to a standby that was made after the time that you gave")
+
 // A Rescue lets a machine into its user's circle by the standby, with no member on.
 type Rescue struct {
 	// Host is the address of any of the organisation's hubs.
@@ -45,6 +49,8 @@ type Rescue struct {
 	Lost func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error)
 	// NewPhrase, if set, is called if a thief has the phrase, and returns once its user has the new one.
 	NewPhrase func(phrase string) error
+	// Forgo goes on despite ErrStandbyTooNew, and so gives up those files.
+	Forgo bool
 }
 
 // Rescued is the outcome of a rescue.
@@ -243,6 +249,9 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 		return nil, err
 	}
 	suspects := slices.DeleteFunc(x.loss.Suspects(log), func(d circle.Device) bool { return d.ID == keys.ID })
+	if !x.Forgo && x.loss.Strands(log, x.by.ID, keys.ID) {
+		return nil, x.tooNew(log)
+	}
 	if len(suspects) > 0 && h.Confirm != nil {
 		if err := h.Confirm(suspectsWarning(log, suspects)); err != nil {
 			return nil, err
@@ -266,6 +275,13 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 	}
 	x.Evicted, x.PhraseKnown = append(lost, suspects...), standby.PhraseKnown(log, suspects)
 	return h.evictAll(log, x.Evicted, keys.Sign, owner, by)
+}
+
+func (x *rescuer) tooNew(log *circle.Log) error {
+	made := cmp.Or(x.loss.Lodged[x.by.ID], log.Joined(x.by.ID))
+	return fmt.Errorf("nothing has changed, since %w, on %s. Give a later time to get them. "+
+		"If you did not set Lockbox up, change your phrase or make a standby then, a thief has your phrase: "+
+		"afterwards replace it at once, evict any device that is not yours, and undo the lost one's changes", ErrStandbyTooNew, made.Local().Format(time.DateTime))
 }
 
 func suspectsWarning(log *circle.Log, suspects []circle.Device) string {

@@ -184,7 +184,7 @@ func TestARescueShutsOutAThiefWhoHasThePhrase(t *testing.T) {
 		laptop.cfg.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 		laptop.up().standbyOn()
 		var phrase string
-		r.NewPhrase = func(p string) error { phrase = p; return nil }
+		r.NewPhrase, r.Forgo = func(p string) error { phrase = p; return nil }, true
 		result := fresh.rescuedBy(r)
 		if len(result.Evicted) != 3 || !result.PhraseChanged || !result.Standby {
 			c.t.Errorf("the rescue gives %+v", result)
@@ -200,6 +200,26 @@ func TestARescueShutsOutAThiefWhoHasThePhrase(t *testing.T) {
 		r = c.rescue()
 		r.Phrase = phrase
 		another.rescuedBy(r)
+	})
+}
+
+func TestACautiousTimeDoesNotCostALoneUserTheirFiles(t *testing.T) {
+	withStandby(t, 1, func(c *campus) {
+		laptop, fresh := c.nodes[0], c.add()
+		laptop.put("old", "kept", replica.Saved)
+		cautious := c.rescue(laptop)
+		time.Sleep(time.Minute)
+		laptop.standbyOn()
+		time.Sleep(time.Minute)
+		laptop.down()
+		if _, err := cautious.Run(fresh.ctx(), fresh.cfg); !errors.Is(err, ErrStandbyTooNew) {
+			c.t.Errorf("with a time before the user's own standby: %v", err)
+		}
+		if result := fresh.rescuedBy(c.rescue(laptop)); !result.Filled || result.PhraseKnown {
+			c.t.Fatalf("with the true time, the rescue gives %+v", result)
+		}
+		fresh.eventually("fetched the file", func() bool { return fresh.Status().Inventory.Fetching == 0 })
+		fresh.reads("old", "kept")
 	})
 }
 

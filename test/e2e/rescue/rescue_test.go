@@ -232,7 +232,8 @@ func TestARescueNamesWhatTheHubsHaveNotKept(t *testing.T) {
 func TestARescueThatTakesNothingCanGoOnEmpty(t *testing.T) {
 	c := newCompany(t, 3, "laptop")
 	c.devices[0].Kill()
-	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=24h")
+	c.refuses(c.try(c.machine("cautious"), c.approve, "--before", "laptop=24h", "--yes"), 1, "nothing has changed", "a later time", "--forgo")
+	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=24h", "--forgo")
 	fresh.Up()
 	fresh.Run("rescue", "--empty", "--yes")
 	fresh.Save("notes", "from the hotel")
