@@ -28,14 +28,14 @@ func (p *process) block(limit time.Duration, call func(context.Context) error, t
 	})
 	var step func()
 	step = func() {
-		if !p.alive() || w.now >= deadline && (p.taking == nil || p.held == 0) {
+		if p.taking != nil && p.held&(claimStore|claimLog) != 0 { // It may end with a commit.
+			w.after(10*time.Millisecond, step)
+			return
+		} else if !p.alive() || w.now >= deadline {
 			cancel()
 		}
-		waits, needs := true, claimCPU
-		if p.taking != nil { // That ends with a commit.
-			needs |= claimStore | claimLog
-		}
-		if p.held&needs == 0 && (changed == nil || isClosed(changed)) || expired.Err() != nil {
+		waits := true
+		if p.held&claimCPU == 0 && (changed == nil || isClosed(changed)) || expired.Err() != nil {
 			outer := p.collecting
 			p.collecting = false
 			_, waits = resume()

@@ -29,6 +29,11 @@ func (w *world) isInventory(s *parcel.Sealed) bool {
 	return w.hasInventories() && slices.ContainsFunc(w.standbys, func(by *standby.Keys) bool { return slipFor(s, by.ID) >= 0 })
 }
 
+func isInventoryLabel(label []byte) bool {
+	_, err := inventory.ParseLabel(label)
+	return err == nil
+}
+
 // inventoryLabel returns nil for any other parcel.
 func (w *world) inventoryLabel(s *parcel.Sealed) *inventory.Label {
 	for _, by := range w.standbys {
@@ -235,11 +240,14 @@ func (w *world) checkLastRescue() {
 	}
 	w.tracef("the rescued machine is %s", replica.Describe(d.proc.replica))
 	ours, want := d.listing(), w.anchor.listing()
-	var waiting, recanted causal.Set
+	var waiting, given causal.Set
 	must.Get(0, w.anchor.proc.replica.View(func(t *folder.Tree) { waiting = slices.Clone(t.Waiting) }))
-	must.Get(0, d.proc.replica.View(func(t *folder.Tree) { recanted = waiting.Minus(t.Waiting) }))
-	if len(recanted) > 0 && d.proc.replica.Status().Inventory.Believed > 0 { // An inventory cannot take back a mark. This belief ends as the first did.
-		w.counts["belief taken up again"]++
+	must.Get(0, d.proc.replica.View(func(t *folder.Tree) {
+		// An inventory may still keep or mark what the members have lost, and its mark does not undo a waiver.
+		given = waiting.Minus(t.Waiting).Union(t.Waiting.Minus(waiting).Intersect(w.watch.twin.waived()))
+	}))
+	if len(given) > 0 {
+		w.counts["last rescue differs by a lost save"]++
 		return
 	} else if !slices.EqualFunc(ours, want, sameEntry) {
 		w.fail(Same, "a last rescue (%+v) shows %v, and the members %v", d.taken, names(ours), names(want))
