@@ -77,6 +77,7 @@ var rows = []row{
 	{name: "path-depot-busy", run: busyHub},
 	{name: "idle", run: idle},
 	{name: "path-drawn", run: onDrawnPaths, extra: true},
+	{name: "path-rescue", run: rescueRow, extra: true},
 	{name: "days-office", run: officeWorker.play, extra: true},
 	{name: "days-photos", run: photographer.play, extra: true},
 	{name: "days-films", run: filmEditor.play, extra: true},

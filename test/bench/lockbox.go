@@ -49,6 +49,7 @@ type status struct {
 	Depot          string `json:"depot"`
 	BytesSent      int64  `json:"bytes_sent"`
 	BytesReceived  int64  `json:"bytes_received"`
+	Rescue         struct{ Kept int }
 }
 
 func (s *session) newDevice(at site) (*device, error) {

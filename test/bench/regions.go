@@ -26,6 +26,7 @@ type regions struct {
 	link            wan.Shape // between a device and the nearest hub
 	net             *wan.Net
 	hubs            circle
+	admin           *device
 	laptop, desktop *device
 	cut             sync.Map // its keys are the addresses that nothing reaches or leaves
 }
@@ -58,6 +59,7 @@ func (r *regions) startHubs() (enrolment string, err error) {
 	if err != nil {
 		return "", err
 	}
+	r.admin = admin
 	hosts, found := r.net.Hosts[:len(hubDetours)], []string{"admin", "init", "--name", "helpdesk"}
 	for _, h := range hosts {
 		found = append(found, "--hub", h.IP+":443")
