@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"lockbox/internal/rules/circle"
@@ -20,6 +21,16 @@ func (r *Replica) Log() *circle.Log {
 // able to leave. It never waits for a peer.
 func (r *Replica) Merge(records [][]byte) error {
 	return extendLog(r, func(log *circle.Log) (*circle.Log, error) { return log.Merge(records) })
+}
+
+// AwaitLog returns once any change of the log that is being written has been seen, or ctx ends.
+func (r *Replica) AwaitLog(ctx context.Context) {
+	if written := r.logWritten.Load(); written != nil {
+		select {
+		case <-*written:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Admit is Merge for a join that this device has just sponsored.
@@ -50,6 +61,9 @@ func extendLog(r *Replica, extend func(*circle.Log) (*circle.Log, error)) error 
 	if log == old {
 		return refused
 	}
+	written := make(chan struct{})
+	defer close(written)
+	r.logWritten.Store(&written)
 	err := sidecar.WriteLogs(r.cfg.Disk, r.cfg.Tenure, &r.store.Reserve, log)
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -112,6 +112,8 @@ type Replica struct {
 	// gate is held to change the epoch, and to write wraps outside mu, so that
 	// none is made for a device whose eviction has been seen. It comes before mu.
 	gate sync.Mutex
+	// logWritten is closed once the latest write of the log is over.
+	logWritten atomic.Pointer[chan struct{}]
 	// moved counts the steps of long work on this disk, which any wait may be behind. See Gauge.
 	moved          atomic.Uint64
 	sent, received atomic.Int64

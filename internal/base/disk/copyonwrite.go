@@ -109,8 +109,8 @@ func (c *cowFS) Remove(name string) error {
 
 func (c *cowFS) Space() (free, total int64, err error) { return c.dir.Space() }
 
-func (*cowFS) SyncDir(string) error { return nil }
-func (*cowFS) Sync(...File) error   { return nil }
+func (*cowFS) SyncDir(...string) error { return nil }
+func (*cowFS) Sync(...File) error      { return nil }
 
 type cowFile struct {
 	*patched

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"path"
+	"slices"
 )
 
 // FS is a directory tree. Names are relative to its root and use slashes.
@@ -28,8 +29,8 @@ type FS interface {
 	Rename(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(name string) error
-	// SyncDir makes the names in a directory durable.
-	SyncDir(dir string) error
+	// SyncDir makes the names in some directories durable, in any order.
+	SyncDir(dirs ...string) error
 	// Sync makes the contents of all the files durable, in no given order.
 	// After an error, what they hold is unknown and no retry may be trusted.
 	Sync(files ...File) error
@@ -89,6 +90,47 @@ func readAll(f File) ([]byte, error) {
 // the new ones. Callers do not write one name concurrently.
 func WriteFile(fsys FS, name string, data []byte) error {
 	return WriteFileVia(fsys, name+TempSuffix, name, data)
+}
+
+// WriteCopies is WriteFile for the same bytes under several names, which waits for the disk as often as
+// for one. After a crash any of them may be old. It needs room for all at once.
+func WriteCopies(fsys FS, names []string, data []byte) error {
+	err := writeTemps(fsys, names, data)
+	var dirs []string
+	for _, name := range names {
+		if err == nil {
+			err = fsys.Rename(name+TempSuffix, name)
+		}
+		if err != nil {
+			err = errors.Join(err, Discard(fsys, name+TempSuffix))
+		} else if dir := path.Dir(name); !slices.Contains(dirs, dir) {
+			dirs = append(dirs, dir)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return fsys.SyncDir(dirs...)
+}
+
+func writeTemps(fsys FS, names []string, data []byte) (err error) {
+	var files []File
+	defer func() {
+		for _, f := range files {
+			err = errors.Join(err, f.Close())
+		}
+	}()
+	for _, name := range names {
+		f, err := fsys.Create(name + TempSuffix)
+		if err != nil {
+			return err
+		}
+		files = append(files, f)
+		if _, err := f.WriteAt(data, 0); err != nil {
+			return err
+		}
+	}
+	return fsys.Sync(files...)
 }
 
 // WriteFileVia is WriteFile for writers that may race: each gives a temporary

@@ -18,4 +18,11 @@ func (s sub) List(dir string) ([]string, error) { return s.FS.List(s.at(dir)) }
 func (s sub) Mkdir(dir string) error            { return s.FS.Mkdir(s.at(dir)) }
 func (s sub) Rename(from, to string) error      { return s.FS.Rename(s.at(from), s.at(to)) }
 func (s sub) Remove(name string) error          { return s.FS.Remove(s.at(name)) }
-func (s sub) SyncDir(dir string) error          { return s.FS.SyncDir(s.at(dir)) }
+
+func (s sub) SyncDir(dirs ...string) error {
+	inside := make([]string, len(dirs))
+	for i, dir := range dirs {
+		inside[i] = s.at(dir)
+	}
+	return s.FS.SyncDir(inside...)
+}

@@ -30,5 +30,5 @@ func Rekey(cfg Config, earlier [32]byte) error {
 	if err != nil {
 		return err
 	}
-	return t.removeUnused()
+	return t.removeUnused(true)
 }

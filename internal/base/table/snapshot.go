@@ -60,7 +60,7 @@ func Open(cfg Config) (*Table, []byte, error) {
 			}
 		}
 	}
-	return t, state, t.removeUnused()
+	return t, state, t.removeUnused(false)
 }
 
 func (t *Table) load(manifest []byte) ([]byte, error) {
@@ -88,14 +88,17 @@ func (t *Table) Discard() error { return t.cfg.Discard() }
 // Discard does the same for a table that is not open.
 func (c Config) Discard() error { return disk.Remove(c.Disk, c.Path+manifestSuffix) }
 
-func (t *Table) removeUnused() error {
+// removeUnused is told whether the manifest that disowns them is known to be durable. It may have been renamed, and no more.
+func (t *Table) removeUnused(disowned bool) error {
 	dir := path.Dir(t.cfg.Path)
 	names, err := t.cfg.Disk.List(dir)
 	for _, name := range names {
 		name = path.Join(dir, name)
 		if strings.HasPrefix(name, t.cfg.Path+"-") && !slices.ContainsFunc(t.runs, func(r *run) bool { return r.name == name }) {
-			// The manifest that disowns it may have been renamed, and no more.
-			err = errors.Join(err, t.cfg.Disk.SyncDir(dir), disk.Discard(t.cfg.Disk, name))
+			if !disowned {
+				err = errors.Join(err, t.cfg.Disk.SyncDir(dir))
+			}
+			err = errors.Join(err, disk.Discard(t.cfg.Disk, name))
 		}
 	}
 	return err
@@ -138,7 +141,7 @@ func (t *Table) Save(state []byte) error {
 	if err := t.writeManifest(state); err != nil {
 		return err
 	}
-	return t.removeUnused()
+	return t.removeUnused(true)
 }
 
 // mergeable returns how many of the newest runs should join the frozen rows.

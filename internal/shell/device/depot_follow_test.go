@@ -3,9 +3,11 @@ package device
 import (
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/replica"
 	"lockbox/internal/shell/clearance"
 )
@@ -29,6 +31,35 @@ func TestADeviceCollectsAsItWakesWhateverItsLastDialFound(t *testing.T) {
 			a.up()
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+func TestADeviceCallsNoDepotAgainWhileItWritesAnEviction(t *testing.T) {
+	onCampus(t, 3, func(c *campus) {
+		a, b, lost := c.nodes[0], c.nodes[1].down(), c.nodes[2]
+		a.evict(lost)
+		time.Sleep(10 * time.Second)
+		a.down()
+		lost.down()
+		var fsync, packets atomic.Int64
+		b.cfg.Disk = slowDisk{disk.Dir(b.cfg.Home), &fsync}
+		c.tap.Store(new(func(packet []byte, _, to netip.AddrPort) bool {
+			if isHandshake(packet) && c.isHub(to) {
+				packets.Add(1)
+			}
+			return packet[0] != 0 // With no queries, only one goroutine waits for the log, and the bubble's clock goes on.
+		}))
+		b.up()
+		fsync.Store(int64(20 * time.Second))
+		time.Sleep(2 * time.Second)
+		fsync.Store(0)
+		early := packets.Load()
+		time.Sleep(15 * time.Second)
+		if late := packets.Load() - early; late > 0 || !b.Log().Live(lost.ID()) {
+			c.t.Errorf("%d packets of handshakes left meanwhile, or the write was quick", late)
+		}
+		time.Sleep(time.Minute)
+		c.deposit(b, noteSize)
 	})
 }
 

@@ -46,8 +46,8 @@ func (d *dying) Remove(name string) error {
 	return d.step(name, func() error { return d.FS.Remove(name) })
 }
 
-func (d *dying) SyncDir(dir string) error {
-	return d.step(dir, func() error { return d.FS.SyncDir(dir) })
+func (d *dying) SyncDir(dirs ...string) error {
+	return d.step(dirs[0], func() error { return d.FS.SyncDir(dirs...) })
 }
 
 func (n *node) guardedOnDisk() bool {

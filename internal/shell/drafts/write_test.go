@@ -3,6 +3,7 @@ package drafts
 import (
 	"errors"
 	"path"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,9 +16,9 @@ type listsAtSync struct {
 	durable []string
 }
 
-func (d *listsAtSync) SyncDir(dir string) (err error) {
-	if dir == dirName {
-		d.durable, err = d.List(dir)
+func (d *listsAtSync) SyncDir(dirs ...string) (err error) {
+	if slices.Contains(dirs, dirName) {
+		d.durable, err = d.List(dirName)
 	}
 	return err
 }

@@ -68,15 +68,13 @@ func RecoverLog(fsys disk.FS, tenure [8]byte, id circle.ID, reserve *store.Reser
 		return nil, err
 	}
 	// A killed run may have renamed a log into place and no more.
-	for _, dir := range []string{path.Dir(LogName), "."} {
-		if err := fsys.SyncDir(dir); err != nil {
-			return nil, err
-		}
+	if err := fsys.SyncDir(path.Dir(LogName), "."); err != nil {
+		return nil, err
 	}
 	union, apart, err := readLogs(fsys, tenure, id, verified)
 	// What this run acts on must survive the loss of either copy.
 	if err == nil && union.Len() > 0 && apart {
-		err = writeBoth(fsys, tenure, reserve, union)
+		err = writeCopies(fsys, reserve, union, LogName, logCopyName(tenure))
 	}
 	return union, err
 }
@@ -117,18 +115,24 @@ func readLogs(fsys disk.FS, tenure [8]byte, id circle.ID, verified *circle.Log) 
 
 // WriteLogs replaces the copies of a running device's log. On a full disk it uses the reserve.
 func WriteLogs(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
-	if err := keepRemovals(fsys, tenure, log, reserve.WriteForEviction); err != nil {
-		return err
-	}
-	return writeBoth(fsys, tenure, reserve, log)
+	return keepRemovals(fsys, tenure, log, func(third ...string) error {
+		return writeCopies(fsys, reserve, log, append(third, LogName, logCopyName(tenure))...)
+	})
 }
 
-func writeBoth(fsys disk.FS, tenure [8]byte, reserve *store.Reserve, log *circle.Log) error {
+// writeCopies writes all at once, since an eviction waits for it and the disk may be busy. A full one takes them in turn.
+func writeCopies(fsys disk.FS, reserve *store.Reserve, log *circle.Log, names ...string) error {
 	data := log.Marshal()
-	for _, name := range []string{LogName, logCopyName(tenure)} {
-		if err := reserve.WriteForEviction(name, data); err != nil {
-			return fmt.Errorf("write the membership log: %w", err)
+	err := disk.WriteCopies(fsys, names, data)
+	if store.IsFull(err) {
+		for _, name := range names {
+			if err = reserve.WriteForEviction(name, data); err != nil {
+				break
+			}
 		}
+	}
+	if err != nil {
+		return fmt.Errorf("write the membership log: %w", err)
 	}
 	return nil
 }

@@ -56,20 +56,29 @@ func AdoptRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log) error {
 	if store.HasOldIndex(fsys, tenure) { // A backup in format 1 leaves the second copy alone.
 		return nil
 	}
-	return keepRemovals(fsys, tenure, log, func(name string, data []byte) error { return disk.WriteFile(fsys, name, data) })
+	return keepRemovals(fsys, tenure, log, func(third ...string) error {
+		if len(third) == 0 {
+			return nil
+		} else if err := disk.WriteFile(fsys, third[0], log.Marshal()); err != nil {
+			return fmt.Errorf("write the membership log: %w", err)
+		}
+		return nil
+	})
 }
 
 // keepRemovals makes sure of a sound third copy for the log's removals, and deletes
-// those that it replaces.
-func keepRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log, write func(name string, data []byte) error) error {
+// those that it replaces. It calls write once, with that copy's name if it is lacking.
+func keepRemovals(fsys disk.FS, tenure [8]byte, log *circle.Log, write func(third ...string) error) error {
 	name := removalsName(tenure, log)
 	if name == "" {
-		return nil
+		return write()
 	}
+	var lacking []string
 	if kept, err := readLog(fsys, name, log.ID(), log); err != nil || kept.Len() == 0 {
-		if err := write(name, log.Marshal()); err != nil {
-			return fmt.Errorf("write the membership log: %w", err)
-		}
+		lacking = append(lacking, name)
+	}
+	if err := write(lacking...); err != nil {
+		return err
 	}
 	others, _ := listRemovals(fsys, tenure) // One that stays only takes room.
 	for _, other := range others {

@@ -74,7 +74,9 @@ func (d *FS) Rename(from, to string) error {
 func (d *FS) Remove(name string) error { return d.change(func() error { return d.FS.Remove(name) }) }
 
 // SyncDir implements disk.FS.
-func (d *FS) SyncDir(dir string) error { return d.change(func() error { return d.FS.SyncDir(dir) }) }
+func (d *FS) SyncDir(dirs ...string) error {
+	return d.change(func() error { return d.FS.SyncDir(dirs...) })
+}
 
 // Sync implements disk.FS.
 func (d *FS) Sync(files ...disk.File) error {

@@ -42,7 +42,7 @@ func (l *lockedFS) List(dir string) ([]string, error) { defer l.hold()(); return
 func (l *lockedFS) Mkdir(dir string) error            { defer l.hold()(); return l.fs.Mkdir(dir) }
 func (l *lockedFS) Rename(from, to string) error      { defer l.hold()(); return l.fs.Rename(from, to) }
 func (l *lockedFS) Remove(name string) error          { defer l.hold()(); return l.fs.Remove(name) }
-func (l *lockedFS) SyncDir(dir string) error          { defer l.hold()(); return l.fs.SyncDir(dir) }
+func (l *lockedFS) SyncDir(dirs ...string) error      { defer l.hold()(); return l.fs.SyncDir(dirs...) }
 func (l *lockedFS) Space() (int64, int64, error)      { defer l.hold()(); return l.fs.Space() }
 
 func (l *lockedFS) Sync(files ...disk.File) error {

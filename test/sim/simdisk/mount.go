@@ -141,7 +141,16 @@ func (m *mount) Remove(name string) error {
 	return m.rename(rename{from: name, inode: m.names[name]})
 }
 
-func (m *mount) SyncDir(dir string) error {
+func (m *mount) SyncDir(dirs ...string) error {
+	for _, dir := range dirs {
+		if err := m.syncDir(dir); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *mount) syncDir(dir string) error {
 	if err := m.find(dir); err != nil {
 		return err
 	}
