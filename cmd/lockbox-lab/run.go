@@ -30,6 +30,7 @@ type runCommand struct {
 	FreezeHub  time.Duration `placeholder:"TIME" help:"Freeze the first hub for 40 s, this long into the load."`
 	AllAtOnce  bool          `help:"After the load, start the devices that have slept through it all at once, and not in turns."`
 	Tidy       bool          `help:"Delete the home of each such device once its final state is recorded, to save disk."`
+	NoRescues  bool          `help:"Turn rescues off, so that circles have no standby and hubs no inventories."`
 	Profile    bool          `help:"Write each process's CPU and heap profiles to --dir."`
 	Log        slog.Level    `default:"error" help:"The least level of the product's logs to print: debug, info, warn or error."`
 
@@ -127,7 +128,7 @@ func (c *runCommand) config() (shard.Config, error) {
 	}
 	self, err := os.Executable()
 	return shard.Config{
-		Setting: setting, Shard: c.Shard, Start: c.Start, Destroyed: c.Judging.Destroyed, HubCores: c.HubCores, OnlySetup: c.OnlySetup,
+		Setting: setting, Shard: c.Shard, Start: c.Start, Destroyed: c.Judging.Destroyed, HubCores: c.HubCores, NoRescues: c.NoRescues, OnlySetup: c.OnlySetup,
 		Command: []string{self, "play"}, Progress: os.Stderr,
 	}, err
 }

@@ -39,6 +39,8 @@ type Config struct {
 	Destroyed int
 	// HubCores, unless 0, is the most that each hub may use.
 	HubCores int
+	// NoRescues has the admin turn them off before the circles are set up.
+	NoRescues bool
 	// OnlySetup ends the run before its load, with every device and hub shut down.
 	OnlySetup bool
 	// Command starts a process that calls player.Play.
