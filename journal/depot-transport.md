@@ -116,3 +116,5 @@ A new path's first flight of 256 KiB overflows that buffer, so the device sends 
 - **The worst save as a hub is lost.** To notice takes two round trips and 0.2 s, and the next keeper then needs three of its own: a handshake, the listing and the deposit. That is 0.6 s and 1.2 s, or five times the floor.
   Twice the floor needs a second connection kept open, and each save sent to both. A keeper that has not served the circle since it started also waits up to 1.5 s for the lost one, which gives the worse runs.
 - **The hub's own connection** is still TCP, and takes three round trips to move.
+
+[A lost region](a-lost-region.md) has since changed three of these. With sites a move takes one round trip, `hub killed` is under a second for half, and a keeper does not wait for a lost one.

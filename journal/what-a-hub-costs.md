@@ -53,6 +53,7 @@ An eviction no longer resets the connection to another keeper, so a slip that wa
 ## A book that is not in memory
 
 Loading allocated ten times the book's file, and now four. It still takes 10 to 15 µs a parcel, so 3 ms holds up to about 250 parcels, and rests on members' merging of parcels.
+Of the time for 4,300, reading and checking the file's blocks is a third, joining them a seventh, replaying the records three tenths, and ranking and slips the rest. With no copy at all it would still take ten times the goal, so that needs a book which is used where it lies.
 Each of three keepers may have to load it. Appending to a book without loading it was not built, since a deposit is judged by the rooms of all the others.
 
 ## One budget
@@ -89,7 +90,7 @@ That is 29 s at the best. Handshakes are only 7% of it.
 |---|---|
 | Fewer looks of an idle device at itself | Kept. The core went from 0.49 to 0.42 before the stall. The recovery was no quicker. |
 | Holding spare connections and those looks until the lag is under 5 ms | Not kept. 1,004 devices had attached after 30 s, against 1,029. |
-| Putting off the index's snapshot, which is 18% | Not built. The same job writes the root record, which must not wait. A waking and each new flow mark the index as changed though nothing is, and that is the thing to mend. |
+| Putting off the index's snapshot, which is 18% | Not built. The same job writes the root record, which must not wait. A waking and each new flow mark the index as changed, though often only the peer's nonce is new. That has to be stored, so the snapshot could only be put off. |
 
 The gate sees the queue of its own process. It does nothing for many processes that share a core, where the kernel gives each its turn.
 

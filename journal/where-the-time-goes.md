@@ -106,3 +106,42 @@ Until then a hub needs more CPU to spare than these had, or no UDP.
 
 A move no longer needs a handshake, and a sleeping device of the lab takes no processor. Does a tenth now pass every check on 32 cores and 64 GiB, and are its saves there after a region is lost?
 The machine at hand is shared with other work, which made both the old and the new build collapse in small runs, so this needs one to itself.
+
+It is one run at de4bc609, before rescues were on by default, on a virtual AMD EPYC. Its disk was too small for all, so **the hubs' homes were in memory, and their syncs were free.** The devices shared one disk.
+
+    lockbox-lab run test/workloads/three-regions.json --scale 0.1 --per-process 1000 --hub-cores 4 --tidy --profile
+
+| Half; 90%; 99%; last | 14 machines, at 5b11c907 | One machine |
+|---|---|---|
+| **Saves that were there,** of a possible 94.2% | 82.2% | **94.1%:** 4 of 23,017 were not |
+| A killed hub's device has another | 16 s; 30; 37; 51 | 0.96 s; 1.1; 1.3; 1.4 |
+| Sitting down, to the file being there | 0.63 s; 2,932 over 10 s | 0.30 s; 1.2; 3.1; 4 over 10 s |
+| Save to deposited | 104 ms; 6.9 s; 51 s; 137 never | 58 ms; 276 ms; 10 s; 20 s |
+| Save to synced | 67 ms; 216 ms; 5.9 s; 29 s | 66 ms; 242 ms; 11 s; 21 s |
+| Eviction to seen, by members in reach | none; 0.71 s; 1.4; 2.7 | none; 0.29 s; 0.49; 1.2 |
+| Eviction to rewrapped | 7.5 s; 23; 36; 48 | 29 s; 91; 94; 95 |
+| Lost laptops that took work | 13.5% | 0.2% |
+| Setup; settling | 308 s; 323 s | 689 s; 494 s |
+| The six checks | All pass | ***Agreed* fails** |
+
+The hubs had four cores each here and two there, with no tunnel, so the gain is not all the product's. [Runs at a hundredth](a-lost-region.md) compare like with like.
+
+| Percent of the 32 cores | Computing | In the kernel | Waiting for the disk | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Setup | 37 | 23 | 24 | 13 | 2 |
+| The load | 38 | 16 | 4 | 3 | 39 |
+| The 20 s in which the crashed devices start | 67 | 19 | 14 | 0 | 0 |
+| Settling | 51 | 22 | 23 | 4 | 0 |
+
+In the load the devices took 13 cores and 703 KiB each. The hubs took 6 cores, and 9 at the most. At its lowest, in settling, 1.6 GiB of memory was free, with 16 GiB of hubs' homes in it.
+
+**The limit is now the one disk.** A synced save's p99 was 0.2 to 1.1 s in 42 of the 48 periods of 10 s, and 19 s as the crashed devices started. Most slow saves waited for an fsync.
+
+***Agreed* failed for the same reason, 356 times.** 5,833 sleepers woke as the load ended, and 48 s later 2,432 dormant devices started. Such a device reached a hub after 11 s, and was given its circle's eviction.
+It then took 50 s to write that down: three copies of the log, one after another, each with a sync of the file and one of its directory, at about 8 s a sync. No hub or member was slow.
+
+| Found | Done |
+|---|---|
+| An eviction waited for six syncs in turn. | The copies are written together, so it waits for two. |
+| Meanwhile the device dialled its depots some 25 times, to hear that its log was old. | It waits until the log is written. |
+| Snapshots of the index were 46% of the syncs after a small run's load. Each made five, of which one repeated the last. | Four. A device still writes three snapshots between its waking and its stop, which is the next thing to look at. |
