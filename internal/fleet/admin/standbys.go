@@ -175,7 +175,7 @@ func (rs *Rescues) judge(r *Readiness, id circle.ID, serving []circle.DeviceID, 
 }
 
 // Readiness describes each circle of a user that has not ended. With no user it lists, on the hubs' word,
-// the fleet's circles that have a member and could not be rescued. The error may be a *Partial.
+// the fleet's circles that have a member and could not be rescued, or should have a new standby. The error may be a *Partial.
 func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, error) {
 	if _, err := rs.pool.consult(ctx); err != nil { // Another admin may have just changed the policy.
 		return nil, err
@@ -234,7 +234,7 @@ func (rs *Rescues) unready(ctx context.Context) ([]Readiness, error) {
 	for id, one := range c.circles {
 		r := Readiness{User: one.User, Circle: id.String()}
 		rs.judge(&r, id, live[id], told)
-		if !r.Works && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.State == circle.Member }) {
+		if r.Why != "" && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.State == circle.Member }) {
 			all = append(all, r)
 		}
 	}

@@ -78,7 +78,7 @@ func routes() []route {
 		params: []param{user.needed(), {name: "code", about: "The eight digits that their device showed.", required: true}, device},
 	}, {
 		id: "listStandbys", method: get, path: "/v1/standbys", need: Auditor, read: (*call).standbys, answer: list[admin.Readiness]{},
-		about: "Say whether a user could be rescued or, with no user, list the circles that could not.", params: []param{user},
+		about: "Say whether a user could be rescued or, with no user, list the circles that could not, or should have a new standby.", params: []param{user},
 	}, {
 		id: "evictStandbys", method: post, path: "/v1/standby-evictions", need: Helpdesk, act: (*call).evictStandby,
 		about:  "Evict a standby. Its user then cannot be rescued, and with no device left loses all that the hubs keep for them.",

@@ -85,6 +85,9 @@ func (s Status) Facts(now time.Time) [][]string {
 	if s.Rescue != nil {
 		rows = append(rows, []string{"Rescue", s.Rescue.String()})
 	}
+	if s.Rescue != nil && s.Rescue.Works && s.Rescue.Why != "" {
+		rows = append(rows, []string{"Standby", "should be replaced, since " + s.Rescue.Why})
+	}
 	if s.Unlock == org.UnlockHub && s.OfflineUntil.IsZero() {
 		rows = append(rows, []string{"Unlocking", "needs the hubs"})
 	} else if s.Unlock == org.UnlockHub {

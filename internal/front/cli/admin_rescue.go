@@ -37,14 +37,12 @@ func (c *adminRescueCmd) Run(ctx context.Context, e *env) (err error) {
 	})
 }
 
-// whyNoRescue returns what stands in the way, by the id of each circle that could not be rescued.
+// whyNoRescue returns what is amiss with each circle's standby, if anything, by the circle's id.
 func whyNoRescue(ctx context.Context, a *admin.Admin, user string) (map[string]string, error) {
 	circles, err := a.Rescues.Readiness(ctx, user)
 	why := map[string]string{}
 	for _, c := range circles {
-		if !c.Works {
-			why[c.Circle] = c.Why
-		}
+		why[c.Circle] = c.Why
 	}
 	return why, err
 }

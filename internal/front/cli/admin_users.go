@@ -37,7 +37,7 @@ type adminDevicesCmd struct {
 	AtRisk    bool     `help:"Only members with files that are neither synced nor deposited, the oldest first."`
 	Unsealed  bool     `help:"Only members whose files an eviction would not seal."`
 	Outdated  bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
-	NoStandby bool     `help:"Only members of circles that could not be rescued, and why."`
+	NoStandby bool     `help:"Only members of circles that could not be rescued, or should have a new standby, and why."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {

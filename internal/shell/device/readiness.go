@@ -17,7 +17,7 @@ type Readiness struct {
 	// Standby is the one that serves, or zero, and Pieces counts the keepers that are known to hold a piece of its share.
 	Standby circle.DeviceID
 	Pieces  int
-	// Why is a clause with the remedy, unless it Works.
+	// Why is a clause with the remedy, if it does not work or the standby should be replaced all the same.
 	Why string
 	// AwaitsFolder says that this device has been rescued, and has yet to be given the folder.
 	AwaitsFolder bool
@@ -62,7 +62,7 @@ func readiness(log *circle.Log, word *wire.Standbys, list *org.HubList) (r Readi
 	case r.Pieces < share.Needed(list):
 		r.Why = "too few of the hubs in reach hold a piece of the standby's share. If that lasts" + remedy
 	case stale:
-		r.Why = "the standby's share was given to a root key or to hubs that have since been replaced" + remedy
+		r.Works, r.Why = true, "the standby's share was given to a root key or to hubs that have since been replaced" + remedy
 	default:
 		r.Works = true
 	}

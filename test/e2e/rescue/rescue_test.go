@@ -43,7 +43,7 @@ func newCompany(t *testing.T, hubs int, devices ...string) *company {
 }
 
 func ready(n *node) {
-	n.Await("says that a rescue would work", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Works })
+	n.Await("says that a rescue would work", func(s api.Status) bool { return s.Rescue != nil && s.Rescue.Works && s.Rescue.Why == "" })
 }
 
 // keeps has a device bring its inventory up to date, as it does before it sleeps.
@@ -351,8 +351,10 @@ func TestARescueWorksAfterARotationAndUnderTheHubPolicy(t *testing.T) {
 	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=now")
 	fresh.Up()
 	fresh.Await("asks for a new standby", func(s api.Status) bool {
-		return s.Unlock == "hub" && s.Rescue != nil && strings.Contains(s.Rescue.Why, "root key")
+		return s.Unlock == "hub" && s.Rescue != nil && s.Rescue.Works && strings.Contains(s.Rescue.Why, "root key")
 	})
+	c.says(fresh.Run("status"), "should be replaced")
+	c.says(c.Admin.Run("admin", "devices", "--no-standby"), "fresh", "a former root key")
 	fresh.Run("standby", "on")
 	ready(fresh)
 }
