@@ -66,7 +66,8 @@ Reading the tar stream takes 15 µs a file, and writing it and the peer's intake
 | `get`; `export` | 3,934; 9,801 | 7,835; 8,928 | 104,545; 122,629 |
 
 `get` and `export` were the worst. Each file is synced before it gets its name, and eight writers waited for that. Now 64 do, of which eight write bytes at once (87dea239).
-The survey's `get` came out slower for it, and the cause was not found. It follows the deletion of a large tree, and so does `export`. Alone, into new directories, and in turn:
+The survey's `get` came out slower, but that of 0.3.1 was the first on its disk. Once a large tree has been deleted there, 20,000 files take 8.7 to 17.8 s with 8 writers and 8.2 to 16.1 with 64, mostly in the kernel, and about half again as much CPU with 64.
+That disk is ext4 with no journal, which may be avoiding the inodes that it has just freed. `cp`, which syncs no file, is not slowed. With nothing of the kind deleted, in turn:
 
 | `get` of 10,000 files, in seconds | 8 writers | 64, and fewer collections | `cp -r` and `sync` |
 |---|---|---|---|
