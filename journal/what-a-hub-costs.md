@@ -105,6 +105,7 @@ more than two chunks together is given the whole run (6346a3c6). A real device t
 | A pack for each upload | Not built. It takes a descriptor and a PUT for each. |
 
 An upload under 17 Mbit/s makes shorter runs, and so does each beyond the 64th at once. A small save still costs two requests.
+A run takes its 4 MiB only once it has 512 KiB. Before that, the inventories of 120 circles took a hub to 366 MiB of memory, and now to 91.
 
 **A wrong guess** was that one write of 4 MiB is cheaper than 70 small ones. Another keeper fell from 0.34 to 0.20 GB/s a core: Linux took large pages for it, and clearing those was 45% of the time, probably because the host had taken them back.
 Writes to the cache are now of 128 KiB. What nobody is about to read goes past the cache, which brought that keeper from 0.20 to 0.40 (c2e68f01).

@@ -47,7 +47,15 @@ type run struct {
 	sizes []int
 }
 
-var runs = sync.Pool{New: func() any { return &run{data: make([]byte, 0, packs.RunSize)} }}
+var runs = sync.Pool{New: func() any { return new(run) }}
+
+// add takes a whole run's memory only once the upload has proved large. Most are inventories of a few chunks.
+func (r *run) add(chunk *parcel.Chunk) {
+	if len(r.data)+len(chunk.Data) > packs.RunSize/8 && cap(r.data) < packs.RunSize {
+		r.data = append(make([]byte, 0, packs.RunSize), r.data...)
+	}
+	r.data, r.ids, r.sizes = append(r.data, chunk.Data...), append(r.ids, chunk.ID), append(r.sizes, len(chunk.Data))
+}
 
 // storeAhead reports whether it has taken the chunk.
 func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
@@ -70,7 +78,7 @@ func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
 	if p.run == nil {
 		p.run, crowded = runs.Get().(*run), d.runs.Add(1) > maxRuns
 	}
-	p.run.data, p.run.ids, p.run.sizes = append(p.run.data, chunk.Data...), append(p.run.ids, chunk.ID), append(p.run.sizes, len(chunk.Data))
+	p.run.add(chunk)
 	d.gathered.Add(int64(len(chunk.Data)))
 	if p.chunks, p.bytes = p.chunks+1, p.bytes+len(chunk.Data); p.chunks == 1 {
 		p.since, p.timer = time.Now(), time.AfterFunc(bulkAge, func() {
