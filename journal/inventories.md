@@ -42,7 +42,8 @@ Invariant 3 and rule 12 are in unit tests and the model only: the simulator has 
 
 ## Limits
 
-- A change is in no inventory for up to five minutes. If the device is lost in that time without sleeping, a rescue lacks it until a member that has collected it is on.
+- A change is in no inventory for up to five minutes. With no member in reach that starts at 10 s, and grows by half a second with each addition of the week.
+  If the device is lost in that time without sleeping, a rescue lacks it until a member that has collected it is on.
 - An inventory cannot take back a mark. A second rescue believes a lost version again, until its members have answered.
 - A mark does not undo a waiver. A save that was given up and later found is listed after a rescue only if it was kept, or once a member is on.
 - A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine. So does a lost version that a checkpoint vouches for.

@@ -73,8 +73,8 @@ type stockParcel struct {
 type InventoryStatus struct {
 	// At is when its inventory last had all of its names, and is zero if the depot has no complete one.
 	At time.Time
-	// Kept counts the current files whose content is in it.
-	Kept int
+	// Kept counts the current files whose content is in it, and Unlisted those whose current version it has not even named.
+	Kept, Unlisted int
 	// Busy says that more may be about to be added.
 	Busy bool
 	// Refusal says why the depot takes no more names, if it does not.
@@ -92,6 +92,7 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 	status := InventoryStatus{Refusal: in.refusal, Fetching: r.stillDue().Len(), Believed: believed.Len(), Recanted: believed.Intersect(r.record.Taken.Recanted).Len()}
 	if sound, _ := in.own.Current(); sound != nil && len(r.log.Serving()) > 0 {
 		status.At, status.Kept = time.Unix(0, sound.Ended), sound.Kept.Intersect(files).Len()
+		status.Unlisted = files.Minus(sound.Headers).Len()
 	}
 	if s := r.depot.session; s != nil && s.own != nil && s.own.Quota > 0 {
 		status.Busy = s.stirred || !s.agreed || !in.dueAt.IsZero() || s.pending != nil || s.sound.busy() || s.fresh != nil
@@ -125,7 +126,7 @@ func (s *DepotSession) stockLater() {
 	} else if r.depot.hurrying > 0 && in.refusal == nil {
 		in.dueAt = r.cfg.Now()
 	} else if in.dueAt.IsZero() {
-		in.dueAt = r.cfg.Now().Add(in.own.Delay(len(r.book.Peers) == 0))
+		in.dueAt = r.cfg.Now().Add(in.own.Delay(len(r.peers.inReach()) == 0))
 	}
 	r.clock.WakeAt(in.dueAt)
 }
@@ -161,6 +162,9 @@ func (s *DepotSession) stockUp() bool {
 	case s.own == nil || !s.mayStock() || s.pending != nil || s.take != nil:
 		return false
 	case in.rescue != nil && !in.rescue.done && in.rescue.err == nil:
+		if s.behindKeepers(r.depot.polls.wanted()) { // The lost device's last additions may be at another.
+			return false
+		}
 		s.beginTake(in.rescue)
 		return true
 	case !in.taking && !r.listsFolder(), in.refusal != nil && !in.dueAt.IsZero() && !r.clock.Passed(in.dueAt):

@@ -10,6 +10,7 @@ import (
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/inventory"
@@ -30,6 +31,10 @@ type Taken struct {
 	Inventories int
 	// Files counts those that it now lists, and Kept those of them whose content is in the depot.
 	Files, Kept int
+	// AsOf is the keepers' time of the last addition that it has taken.
+	AsOf time.Time
+	// Later counts the changes that the lost devices have dated after their times, and that others' inventories have brought.
+	Later int
 	// Damaged says that a part of one could not be used, so that later changes may be missing.
 	Damaged bool
 }
@@ -40,6 +45,7 @@ type rescue struct {
 	key     hpke.PrivateKey
 	before  map[circle.DeviceID]time.Time
 	Taken
+	kept causal.Set
 	done bool
 	err  error
 }
@@ -57,6 +63,7 @@ func (x *rescue) admits(p parcel.Stock, log *circle.Log, heads []circle.RecordID
 func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, key hpke.PrivateKey, before map[circle.DeviceID]time.Time) (Taken, error) {
 	x, in := &rescue{standby: standby, key: key, before: before}, &r.inventories
 	var until time.Time
+	defer r.PollKeepers()()
 	r.mu.Do(func() {
 		in.rescue, until = x, r.cfg.Now().Add(rescuePatience)
 		r.depot.stir()
@@ -89,7 +96,12 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 	tree := r.archive.tree
 	tree.Settle()
 	x.Files, _ = tree.Count()
-	x.Kept = min(x.Files, tree.Files.Intersect(r.record.Taken.Due.Union(r.book.Content)).Len())
+	x.Kept = min(x.Files, tree.Files.Intersect(x.kept.Union(r.book.Content)).Len())
+	for v := range r.each(r.record.Taken.Headers.Intersect(r.archive.kept())) {
+		if at, lost := before[v.Author]; lost && v.Time > at.UnixNano() {
+			x.Later++
+		}
+	}
 	return x.Taken, nil
 }
 
@@ -176,7 +188,12 @@ func (s *DepotSession) chooseBodies() {
 	sum, have := whole.Sum(), a.log.Frontier.Dots().Union(a.forked())
 	t.bodies, t.result.Inventories = true, inventories
 	if t.rescue != nil {
-		have = a.kept().Minus(a.missing)
+		have, t.kept = a.kept().Minus(a.missing), sum.Kept
+		for _, p := range whole {
+			if at := time.Unix(0, p.Time); at.After(t.result.AsOf) {
+				t.result.AsOf = at
+			}
+		}
 	} else if have.Includes(sum.Headers) && !r.inventories.taking {
 		return // It has only forgotten them.
 	} else {

@@ -124,7 +124,7 @@ func TestARescueGivesALoneUserTheFolder(t *testing.T) {
 	w.visit(laptop, func() { laptop.put("a/1", []byte("the thief's")) })
 
 	m, taken := w.rescue()
-	if taken != (Taken{Inventories: 1, Files: len(files), Kept: len(files)}) {
+	if taken != (Taken{Inventories: 1, Files: len(files), Kept: len(files), AsOf: taken.AsOf}) || taken.AsOf.IsZero() {
 		t.Errorf("it has taken %+v", taken)
 	}
 	m.reboot(m.dropIndex)
@@ -345,4 +345,52 @@ func TestADamagedInventoryIsBegunAfresh(t *testing.T) {
 	m, _ := w.rescue()
 	w.work(m)
 	m.wantFile("note", note)
+}
+
+func TestARescueCountsAThiefsChangesThatAMemberHasPassedOn(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.work(laptop, func() { laptop.put("note", random(100)) })
+	w.lose(laptop)
+	w.work(laptop, func() { laptop.put("ransom", random(100)) })
+	w.work(desktop)
+	if _, taken := w.rescue(); taken.Files != 2 || taken.Later != 1 {
+		t.Errorf("it has taken %+v", taken)
+	}
+}
+
+func TestALoneMachineAsksTheDepotForWhatNoInventoryThatItTookKeeps(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop, film := n[0], random(500_000)
+	w.work(laptop, func() { laptop.put("film", film) })
+	w.lose(laptop)
+	first, _ := w.rescue()
+	w.depot.SetInventories(1)
+	w.depot.SetQuota(100_000)
+	w.work(first)
+	if first.Status().Inventory.Kept > 0 {
+		t.Fatal("the first machine keeps the film")
+	}
+	delete(w.lost, laptop.self)
+	w.nodes = []*node{first}
+	w.lose(first)
+	second, _ := w.rescue()
+	w.work(second)
+	second.wantFile("film", film)
+}
+
+func TestAnInventorySaysWhatItLacks(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop := n[0]
+	w.work(laptop)
+	w.visit(laptop, func() {
+		w.run(time.Minute)
+		laptop.put("note", random(100))
+		if w.run(time.Second); laptop.Status().Inventory.Unlisted != 1 {
+			t.Errorf("at once it says %+v", laptop.Status().Inventory)
+		}
+		if w.run(2 * inventory.LoneDelay); laptop.Status().Inventory.Unlisted != 0 {
+			t.Errorf("with no member in reach it goes on saying %+v", laptop.Status().Inventory)
+		}
+	})
 }

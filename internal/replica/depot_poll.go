@@ -51,7 +51,9 @@ func (p *polls) wanted() uint64 {
 }
 
 // someAway reports whether a depot may have what no member in reach has.
-func (r *Replica) someAway() bool { return len(r.peers.inReach()) < len(r.book.Peers) }
+func (r *Replica) someAway() bool {
+	return len(r.peers.inReach()) < len(r.book.Peers) || r.inventories.rescue != nil
+}
 
 func (s *DepotSession) poll() {
 	if number := s.r.depot.polls.wanted(); s.takesPolls && !s.oneWay && s.pollSent < number && s.r.someAway() {

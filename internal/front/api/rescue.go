@@ -24,6 +24,8 @@ type Rescue struct {
 	// content they keep for it.
 	Inventoried time.Time `json:"inventoried,omitzero"`
 	Kept        int       `json:"kept"`
+	// Unlisted counts the files that have changed since.
+	Unlisted int `json:"unlisted,omitempty"`
 	// Fetching counts the files that this device has yet to get from what the hubs have kept.
 	Fetching int `json:"fetching,omitempty"`
 }
@@ -35,6 +37,8 @@ func (r *Rescue) String() string {
 	const works = "would work, with your owner phrase and the helpdesk's approval. "
 	if r.Inventoried.IsZero() {
 		return works + "The hubs keep no files of this device's yet"
+	} else if r.Unlisted > 0 {
+		return works + "The hubs keep the folder as it was at " + text.Time(r.Inventoried.Local()) + ", so it may lack the latest of " + text.Count(r.Unlisted, "file")
 	}
 	return works + "The hubs keep the folder's names, and the content of " + text.Count(r.Kept, "file")
 }
@@ -63,7 +67,7 @@ func (s *Status) addRescue(known device.Safety) {
 }
 
 func (s *Status) addInventory(in replica.InventoryStatus) {
-	s.Rescue.Inventoried, s.Rescue.Kept, s.Rescue.Fetching = in.At, in.Kept, in.Fetching
+	s.Rescue.Inventoried, s.Rescue.Kept, s.Rescue.Unlisted, s.Rescue.Fetching = in.At, in.Kept, in.Unlisted, in.Fetching
 	if in.Refusal != nil {
 		s.Notes = append(s.Notes, "A rescue would lack this device's latest work: "+text.OfError(in.Refusal)+".")
 	}

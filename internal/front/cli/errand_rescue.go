@@ -40,6 +40,9 @@ func (r *errand) rescue(ctx context.Context) error {
 			}
 		},
 	}.Run(ctx, r.cfg)
+	if done.Taken.Later > 0 || done.Taken.Damaged {
+		r.outcome.Notes = append(r.outcome.Notes, cautionsOf(done.Taken)...)
+	}
 	if done.PhraseKnown {
 		r.outcome.Notes = append(r.outcome.Notes, "A lost device has admitted keys since you last had it, which are evicted too. "+api.PhraseKnown)
 	}

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/service"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/device"
@@ -41,6 +42,9 @@ type rescued struct {
 	Files   int  `json:"files"`
 	Kept    int  `json:"kept"`
 	Damaged bool `json:"damaged,omitempty"`
+	// AsOf is when the hubs were last told of the folder. Later counts the lost devices' changes in it from after their times.
+	AsOf  time.Time `json:"as_of,omitzero"`
+	Later int       `json:"later,omitempty"`
 	// PhraseKnown says that a thief has had the phrase, and PhraseChanged that it has been replaced for that.
 	PhraseKnown   bool `json:"phrase_known,omitempty"`
 	PhraseChanged bool `json:"phrase_changed,omitempty"`
@@ -148,7 +152,7 @@ func describeRescue(done device.Rescued, passed []circle.Device) rescued {
 	r := rescued{
 		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
 		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
-		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged,
+		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged, AsOf: done.Taken.AsOf, Later: done.Taken.Later,
 	}
 	for _, d := range done.Evicted {
 		r.Evicted = append(r.Evicted, d.ID.String())
@@ -181,13 +185,28 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 		e.printf("It lists %s, and fetches %d of them from the hubs once it runs. The rest can come only from another member: any that none has leave the folder, and `lockbox verify` names them.",
 			text.Count(taken.Files, "file"), taken.Kept)
 	}
-	if done.Taken.Damaged {
-		e.printf("Some of what the hubs keep is damaged, so the latest changes may be missing. Running this again today, before you start the device, may find them at another hub.")
+	for _, note := range cautionsOf(done.Taken) {
+		e.printf("%s", note)
 	}
 	for _, d := range passed {
 		e.printf("Nothing was taken from %s. For its work, run this again today with `--before %s=TIME`, before you start the device.", d.Name, text.ShortID(d.ID.String()))
 	}
 	e.showNextStep(done.Membership, cfg)
+}
+
+// cautionsOf says how the folder may differ from the one that its user last saw.
+func cautionsOf(taken replica.Taken) (notes []string) {
+	if taken.Inventories > 0 {
+		notes = append(notes, "The hubs had the folder as of "+text.Time(taken.AsOf)+". Later saves can come only from another member.")
+	}
+	if taken.Later > 0 {
+		notes = append(notes, "The folder has "+text.Count(taken.Later, "change")+" that a lost device made after the time that you gave, and passed to another member. "+
+			"If they are a thief's, `lockbox restore --device NAME --since TIME` undoes them.")
+	}
+	if taken.Damaged {
+		notes = append(notes, "Some of what the hubs keep is damaged, so the latest changes may be missing. Running the rescue again today, before you start the device, may find them at another hub.")
+	}
+	return notes
 }
 
 func (c *rescueCmd) acceptEmpty(ctx context.Context, e *env, client *api.Client) error {

@@ -13,7 +13,7 @@ import (
 const (
 	// Afresh is how long an inventory is added to before another is begun.
 	Afresh = 7 * 24 * time.Hour
-	// A change is added within Delay, or at first within LoneDelay if no other member can have it.
+	// A change is added within Delay, or at first within LoneDelay if no other member is in reach.
 	Delay, LoneDelay = 5 * time.Minute, 10 * time.Second
 )
 
