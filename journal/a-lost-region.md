@@ -38,6 +38,15 @@ On QUIC the hub itself must, so a busy moment sent all its active devices to the
 | 7. A device [goes back to its own keeper](bugs/a-far-depot-for-an-hour-after-a-cut.md) after any detour. | After an overloaded start, some 300 of about 1,000 awake devices had stayed in another region. |
 | 8. When a cut heals, devices give their own hub 8 s to find the others, and its depot 8 s to catch up. | Nearly all of the cut region's devices had moved away and back, just as others sat down. Most misses that were left at one core were in those 20 s. |
 
+`path-depot-lost` has real processes, at round trips of 30 and 150 ms. "Before" is [three runs on a quiet machine](depot-transport.md), and "after" one on a busy one.
+
+| Until another hub, s | Before | After | Goal |
+|---|---|---|---|
+| Killed | 0.6–0.9; 1.0–1.3 | 0.23; 0.51 | 1: met |
+| Cut off, while saving | 0.8; 1.5–1.7 | 0.66; 1.3 | met; missed, since it takes three round trips to be sure and two to move |
+| Cut off, idle | 2.0–3.0; 2.5–3.7 | 1.4; 3.2 | missed: heartbeats come every 2 s |
+| The worst save meanwhile | 0.7–2.2; 1.3–2.8 | 0.9–2.3; 1.3–1.6 | missed, as before |
+
 ## Not built
 
 | Option | Why not |
