@@ -40,6 +40,24 @@ Invariant 3 and rule 12 are in unit tests and the model only: the simulator has 
 | A lone device fills its budget, and then gets company and a smaller quota. Small files from the newcomer, older than the series, were not kept. | Each lot has a little room for those. |
 | A machine said that it had fetched everything before its own inventory listed that. | It is fetching until then. |
 
+## What it takes
+
+`path-rescue` has 20,000 files of 4 KiB, at 100 Mbit/s and 30 ms. These runs were on a machine with three runnable threads for each core.
+
+| | Goal | Runs |
+|---|---|---|
+| From the approval to the whole listing | 10 s | 6.0 and 6.9 s. With 80,000 files, 13 s. |
+| Then to the newest file, of 1 MB | 1 s | Under 0.1 s |
+| Waking to the newest file, without and with a standby | No difference | 121 to 125 ms, and 122 to 130 |
+| A save of 66 kB to deposited, likewise | No difference | Not shown: each was about 48 ms in some runs and over 130 in others. |
+| Added to the saves' upload | A tenth | 1 to 2% |
+| Added to the import's upload | A tenth | 13%, a miss. It is about 650 bytes a file, since the inventory has each envelope again. |
+
+## Wrong guesses
+
+- **A rescue that counted one file of two was taken for a keeper that lagged.** It now polls the keepers, as it should, and the count still failed. A removed device's unsynced file is listed only with its content, and the count had raced the fetch.
+- **Five minutes' delay seemed harmless beside a deposit.** But a rescued machine cannot open deposits, so a snatched laptop's last saves were missing though `status` had called them safe.
+
 ## Limits
 
 - A change is in no inventory for up to five minutes. With no member in reach that starts at 10 s, and grows by half a second with each addition of the week.

@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/parcel"
 )
@@ -29,7 +30,7 @@ var errInventoryWithheld = errors.New("the depot has not supplied all that it li
 type Taken struct {
 	// Inventories counts the complete ones. With none, the device is still catching up.
 	Inventories int
-	// Files counts those that it now lists, and Kept those of them whose content is in the depot.
+	// Files counts those that it lists or soon will, and Kept those of them whose content is in the depot.
 	Files, Kept int
 	// AsOf is the keepers' time of the last addition that it has taken.
 	AsOf time.Time
@@ -97,6 +98,11 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 	tree.Settle()
 	x.Files, _ = tree.Count()
 	x.Kept = min(x.Files, tree.Files.Intersect(x.kept.Union(r.book.Content)).Len())
+	for v := range r.each(x.kept.Intersect(tree.Waiting).Minus(r.archive.firm.Spared())) {
+		if v.Role == folder.Edit && len(tree.Siblings(&v.Meta)) == 0 { // A removed device's unsynced file shows only with its content.
+			x.Files, x.Kept = x.Files+1, x.Kept+1
+		}
+	}
 	for v := range r.each(r.record.Taken.Headers.Intersect(r.archive.kept())) {
 		if at, lost := before[v.Author]; lost && v.Time > at.UnixNano() {
 			x.Later++

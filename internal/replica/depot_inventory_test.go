@@ -394,3 +394,12 @@ func TestAnInventorySaysWhatItLacks(t *testing.T) {
 		}
 	})
 }
+
+func TestARescueCountsAnUnsyncedFileBeforeItsContentComes(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	w.work(n[0], func() { n[0].put("slides", random(5<<20)) })
+	w.lose(n[0])
+	if _, taken := w.rescue(); taken.Files != 1 || taken.Kept != 1 {
+		t.Errorf("it has taken %+v", taken)
+	}
+}

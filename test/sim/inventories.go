@@ -68,6 +68,9 @@ func playMishap(s stage) {
 			m.sit(pick(w, m.atHand()))
 			pick(w, []func(){func() {}, func() { m.wait(40) }, func() { m.wait(9) }, w.backUp, m.restore, w.crashAtWrite, m.meet})()
 		}
+		if len(m.atHand()) > 2 && w.oneIn(2) {
+			m.travel()
+		}
 		m.loseAll()
 		machine := m.rescue()
 		if w.oneIn(2) { // It sleeps before it has the content.
@@ -136,6 +139,27 @@ func (m *mishap) meet() {
 	m.run(shiftTime)
 	m.keepApart()
 	for _, d := range m.atHand() {
+		m.endShift(d)
+	}
+}
+
+// travel has all but the desktop sync some work between them, which may be too large to keep.
+func (m *mishap) travel() {
+	m.note(nil, "travel")
+	away := slices.DeleteFunc(m.atHand(), func(d *device) bool { return d == m.desktop })
+	m.apart = false
+	for _, d := range away {
+		m.wakeUp(d)
+	}
+	m.run(shiftTime)
+	for range 3 {
+		m.climate.huge = m.oneIn(2) && m.depots.inventories == scantInventories
+		m.work(3)
+	}
+	m.climate.huge = false
+	m.run(inventory.Delay + shiftTime)
+	m.keepApart()
+	for _, d := range away {
 		m.endShift(d)
 	}
 }
