@@ -12,7 +12,7 @@ func (f *flow) takePull(p *protocol.Pull) {
 		f.outbox.startOver()
 	}
 	f.outbox.sent.AddAll(p.Have)
-	f.feed.Take(p)
+	f.feed.Take(p, f.outbox.source())
 }
 
 // gatherFeed adds the next of that answer to a shipment, or to the frame.

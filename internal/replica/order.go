@@ -6,6 +6,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/wanted"
 	"lockbox/internal/storage/fetch"
 )
 
@@ -36,6 +37,26 @@ func (w *wants) mostPressing(f *supplier) (causal.Set, fetch.Rank) {
 
 func (w *wants) noteAge(v *folder.Version) {
 	w.NoteAge(v.Dot, w.r.cfg.Now().Sub(time.Unix(0, v.MTime)))
+	if w.fresh(v) {
+		w.NoteFresh(v.Dot)
+	}
+}
+
+func (w *wants) fresh(v *folder.Version) bool {
+	return v.Content.Size <= fetch.Small && wanted.IsFresh(w.r.cfg.Now().Sub(time.Unix(0, v.Time)))
+}
+
+// fillFresh starts on the fresh saves that have not been passed on to this device. Someone may be
+// about to open them, so they are asked for as a reader's are.
+func (w *wants) fillFresh(f *supplier) {
+	if all, _ := w.fetcher.Active(fetch.Awaited); all >= wanted.MaxFresh || w.r.meter.on || w.r.cache.unsure() {
+		return
+	}
+	dots := w.Fresh(f.report)
+	w.fillSmall(dots)
+	for d := range dots.All() {
+		w.fetcher.Promote(d, fetch.Awaited)
+	}
 }
 
 // take removes up to n of some versions from a queue, and returns those that are
@@ -64,6 +85,7 @@ func (w *wants) fill(f *supplier) {
 		return
 	}
 	w.guess(f)
+	w.fillFresh(f)
 	dots, rank := w.mostPressing(f)
 	all, large := w.fetcher.Active(rank)
 	switch {

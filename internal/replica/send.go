@@ -177,6 +177,7 @@ func (f *flow) answer(frame []byte, ship *shipment) []byte {
 		return frame
 	}
 	f.requested.serve(lane.Bulk, ship, ship.target/2)
+	ship.target = max(ship.target, content.MaxChunk/2) // A trickle may be a chunk, which is many headers.
 	return f.gatherFeed(frame, ship)
 }
 

@@ -41,12 +41,20 @@ func (s *sender) refresh() {
 		if f.declined = f.declined.Intersect(s.queue.Queued()); len(f.declined) > 0 {
 			f.peer.Limited = true
 		}
-		if f.feed.Due() && f.claim.Whole() {
-			f.peer.Asked = min(f.peer.Asked, uplink.Needed)
-		} else if f.feed.Due() { // Its users are waiting for the headers.
-			f.peer.Asked = min(f.peer.Asked, uplink.Backlog)
+		if f.feed.Due() {
+			f.peer.Asked = min(f.peer.Asked, f.pullClass())
 		}
 	}
+}
+
+// pullClass is how pressing the answer to the peer's pull is.
+func (f *flow) pullClass() uplink.Class {
+	if f.feed.Short() {
+		return uplink.Awaited
+	} else if f.claim.Whole() {
+		return uplink.Needed
+	}
+	return uplink.Backlog // Its users are waiting for the headers.
 }
 
 // review is called after anything that may let some lane send.

@@ -69,7 +69,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 		w.noteAge(v)
 		w.expect(v.Dot, x.from)
 	case all < 2*maxFetches && w.takesOffer(v, x):
-		if w.start(v, x.from.source); x.lane == lane.Urgent && !x.notes.Synced {
+		if w.start(v, x.from.source); x.lane == lane.Urgent && !x.notes.Synced || all < wanted.MaxFresh && w.fresh(v) {
 			w.fetcher.Promote(v.Dot, fetch.Awaited)
 		}
 	case found == fetch.Unsure:

@@ -14,6 +14,9 @@ import (
 // step is how many chains one call of Load looks up.
 const step = 128
 
+// maxShort is the most versions of a short answer.
+const maxShort = 32
+
 // A Source is what a device has, and what the peer has of it.
 type Source struct {
 	Log  *causal.Log
@@ -43,6 +46,7 @@ const checkpointPart = 256 << 10
 type Feed struct {
 	pull    *protocol.Pull // nil if there is none to answer
 	planned bool
+	short   bool
 	parts   []protocol.CheckpointPart
 	cursors cursors
 	// unloaded has the chains that are planned, and have no cursor yet.
@@ -70,7 +74,13 @@ func (c *cursors) Pop() any {
 }
 
 // Take begins the answer to a pull, in place of any other.
-func (e *Feed) Take(p *protocol.Pull) { e.pull, e.planned, e.cursors, e.unloaded = p, false, nil, nil }
+func (e *Feed) Take(p *protocol.Pull, s Source) {
+	e.pull, e.planned, e.cursors, e.unloaded = p, false, nil, nil
+	e.short = s.Log.Frontier.Dots().Minus(s.Reported).Minus(*s.Sent).Union(p.Want).Len() <= maxShort
+}
+
+// Short reports whether the peer has only missed a few saves.
+func (e *Feed) Short() bool { return e.short && e.pull != nil }
 
 // Due reports whether there is anything to send.
 func (e *Feed) Due() bool { return e.pull != nil || len(e.parts) > 0 }

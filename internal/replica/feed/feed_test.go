@@ -52,7 +52,7 @@ func TestWhatAPullIsAnsweredWith(t *testing.T) {
 		var e Feed
 		s := newSource("babaa")
 		s.Reported, s.Missing = c.reported, c.missing
-		e.Take(&protocol.Pull{Want: c.wanted})
+		e.Take(&protocol.Pull{Want: c.wanted}, s)
 		if e.Plan(s) || !e.Load(s) || e.Finish() {
 			t.Fatalf("%s: it is to have versions to send, and no checkpoint", name)
 		}

@@ -55,7 +55,8 @@ type Peer struct {
 	Asked Class
 
 	lanes [lane.Count]way
-	relay []relayed
+	// relays has what is to be passed on to it, by the lane that it came on.
+	relays [lane.Count]relay
 	// last is what the last bulk frame was for, and heldSince when other work than
 	// first copies began to wait.
 	last      Work
@@ -213,6 +214,11 @@ func (p *Peer) budget(l lane.Lane) int {
 	return max(bytes, tinySave)
 }
 
+// takesUrgent reports whether an item of some size is quick enough for the urgent lane.
+func (p *Peer) takesUrgent(bytes int64) bool {
+	return p.transfer(bytes) <= max(maxUrgentFrame, p.expect(0))
+}
+
 // trickle is the time between the items of work that is held back.
 func (p *Peer) trickle() time.Duration {
 	return min(stuckTime+16*p.transfer(usualChunk), 10*time.Second)
@@ -250,11 +256,11 @@ func (p *Peer) standing(size int64) int {
 }
 
 // otherWork returns the most pressing work for the bulk lane, apart from first copies.
-func (p *Peer) otherWork(now time.Time) (Work, Class) {
+func (p *Peer) otherWork(relays bool) (Work, Class) {
 	switch {
 	case p.Asked < Further, p.Asked == Further && p.last != Answer:
 		return Answer, p.Asked
-	case p.relays(now):
+	case relays:
 		return Relay, Further
 	case len(p.lanes[lane.Bulk].copies) > 0:
 		return Copy, Further

@@ -136,7 +136,9 @@ func (s *Scheduler) Charge(p *Peer, l lane.Lane, bytes int64) {
 // Brings reports whether a version's content is on its way to a peer, or will be.
 func (s *Scheduler) Brings(p *Peer, d causal.Dot, now time.Time) bool {
 	s.agePassing(now)
-	if p == s.first {
+	if p.relays[lane.Bulk].ending.Has(d) {
+		return true
+	} else if p == s.first {
 		return s.queue.dots.Has(d)
 	}
 	return p.onRoute() && (s.queue.dots.Has(d) || s.passing[0].Has(d) || s.passing[1].Has(d))

@@ -120,7 +120,7 @@ func (j *Job) add(chunks []Chunk) {
 
 // lane keeps what would hold up receipts off the urgent lane.
 func (j *Job) lane(first *Peer) lane.Lane {
-	if j.Fresh && (j.unshown() || !j.large && first.transfer(min(j.total, usualChunk)) <= max(maxUrgentFrame, first.expect(0))) {
+	if j.Fresh && (j.unshown() || !j.large && first.takesUrgent(min(j.total, usualChunk))) {
 		return lane.Urgent
 	}
 	return lane.Bulk

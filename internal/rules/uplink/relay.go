@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 )
 
@@ -13,15 +14,23 @@ type relayed struct {
 	Item
 	route []circle.DeviceID
 	at    time.Time
-	held  bool
+}
+
+// A relay has the items that came on one lane, and wait to be passed on to one peer.
+type relay struct {
+	items []relayed
+	// held counts the items from the first that is held to the last of all.
+	held int
+	// ending has the versions whose Last item is among them.
+	ending causal.Set
 }
 
 // maxHold bounds the wait for a Release.
 const maxHold = 400 * time.Millisecond
 
 // Relay queues items for the first member of a route that is in reach. What came on the
-// urgent lane is of a save that someone waits for. It is held until Release, or this
-// device's receipt would queue behind it in the router.
+// urgent lane is of a save that someone waits for, and goes on ahead of all bulk. The first peer
+// holds it until Release, or the receipt that makes it synced would queue behind it in the router.
 func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item, now time.Time) {
 	for n, id := range route {
 		i := slices.IndexFunc(s.peers, func(p *Peer) bool { return p.Report.ID == id })
@@ -29,48 +38,116 @@ func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item,
 			continue
 		}
 		p := s.peers[i]
-		if came == lane.Bulk { // The save has turned out to be large.
-			p.release()
+		if came == lane.Bulk { // The save may have turned out to be large.
+			p.relays[lane.Urgent].release()
 		}
-		for _, item := range items[:min(len(items), MaxChunks-len(p.relay))] {
-			p.relay = append(p.relay, relayed{item, route[n+1:], now, came == lane.Urgent})
+		rest, held := route[n+1:], came == lane.Urgent && s.heads(route)
+		if came == lane.Urgent { // Those that were passed over may only be busy, or out of this device's reach.
+			rest = slices.Concat(rest, route[:n])
+		}
+		for _, item := range items {
+			p.relays[came].add(relayed{item, rest, now}, held)
 		}
 		return
 	}
 }
 
+// heads reports whether this device is the first of a route, which then lacks only the author.
+func (s *Scheduler) heads(route []circle.DeviceID) bool {
+	before := 0
+	for _, p := range s.peers {
+		if p.onRoute() && !slices.Contains(route, p.Report.ID) {
+			before++
+		}
+	}
+	return before <= 1
+}
+
 // Release is called when a receipt has been queued.
 func (s *Scheduler) Release() {
 	for _, p := range s.peers {
-		p.release()
+		p.relays[lane.Urgent].release()
 	}
 }
 
-// release frees the items that are held, which are the last.
-func (p *Peer) release() {
-	for i := len(p.relay) - 1; i >= 0 && p.relay[i].held; i-- {
-		p.relay[i].held = false
+func (r *relay) add(item relayed, held bool) {
+	if len(r.items) == MaxChunks {
+		return
+	} else if held || r.held > 0 {
+		r.held++
+	}
+	if r.items = append(r.items, item); item.Step == Last {
+		r.ending.Add(item.Dot)
 	}
 }
 
-// relayAt returns when the next item may be passed on, or the zero time if there is none.
-func (p *Peer) relayAt() time.Time {
-	if len(p.relay) == 0 {
+func (r *relay) take() Item {
+	item := pop(&r.items).Item
+	if r.held = min(r.held, len(r.items)); item.Step == Last {
+		r.ending.Remove(item.Dot)
+	}
+	return item
+}
+
+// release frees the items that are held.
+func (r *relay) release() { r.held = 0 }
+
+// relayAt returns when the next of what came on a lane may be passed on to p, or the zero time if there is none.
+func (s *Scheduler) relayAt(p *Peer, came lane.Lane, now time.Time) time.Time {
+	r := &p.relays[came]
+	// These are chunks that this device is too slow or too busy to pass on. The members
+	// further along then fetch them from all who have them.
+	for len(r.items) > 0 && r.items[0].Step == Piece && now.Sub(r.items[0].at) > 2*stuckTime+2*p.transfer(usualChunk) {
+		r.take()
+	}
+	if len(r.items) == 0 {
 		return time.Time{}
-	} else if p.relay[0].held {
-		return p.relay[0].at.Add(maxHold)
 	}
-	return p.relay[0].at
+	at := now
+	if r.held == len(r.items) {
+		at = r.items[0].at.Add(maxHold)
+	}
+	if came == lane.Urgent && !s.queue.empty() && s.lentUntil.After(at) {
+		return s.lentUntil
+	}
+	return at
 }
 
-func (p *Peer) relays(now time.Time) bool {
-	return len(p.relay) > 0 && (!p.relay[0].held || !now.Before(p.relayAt()))
+func (s *Scheduler) mayRelay(p *Peer, came lane.Lane, now time.Time) bool {
+	at := s.relayAt(p, came, now)
+	return !at.IsZero() && !now.Before(at)
 }
 
-// dropStale gives up the chunks that this device is too slow or too busy to pass on.
-// The members further along then fetch those from all who have them.
-func (p *Peer) dropStale(now time.Time) {
-	for len(p.relay) > 0 && p.relay[0].Step == Piece && now.Sub(p.relay[0].at) > 2*stuckTime+2*p.transfer(usualChunk) {
-		pop(&p.relay)
+// takeRelayed returns the next item of a turn for passing on. Third copies must not starve
+// this device's first ones, so while it has some, fresh saves get half of the uplink after the first Small.
+func (s *Scheduler) takeRelayed(p *Peer, t Turn, now time.Time) (Item, bool) {
+	came := t.Work.came()
+	r := &p.relays[came]
+	if !s.mayRelay(p, came, now) || !slices.Equal(r.items[0].route, t.Route) {
+		return Item{}, false
 	}
+	item := r.take()
+	if came == lane.Urgent && !s.queue.empty() {
+		if earliest := now.Add(-p.transfer(Small)); s.lentUntil.Before(earliest) {
+			s.lentUntil = earliest
+		}
+		s.lentUntil = s.lentUntil.Add(2 * p.transfer(int64(item.Chunk.Size)))
+	}
+	return item, true
+}
+
+// came is the lane on which the items of a turn for passing on have come.
+func (w Work) came() lane.Lane {
+	if w == Forward {
+		return lane.Urgent
+	}
+	return lane.Bulk
+}
+
+// forwardLane is the lane on which fresh saves are passed on to the peer.
+func (p *Peer) forwardLane() lane.Lane {
+	if p.takesUrgent(usualChunk) {
+		return lane.Urgent
+	}
+	return lane.Bulk
 }

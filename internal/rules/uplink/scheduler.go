@@ -57,6 +57,8 @@ const (
 	Copy
 	// Relay is for what another member has sent to be passed on.
 	Relay
+	// Forward is Relay for a fresh, small save.
+	Forward
 	// Answer is for what the peer has asked for, which the scheduler's owner keeps.
 	Answer
 )
@@ -85,6 +87,8 @@ type Scheduler struct {
 	// passing has the saves that have lately left along a route: the newer in [0].
 	passing   [2]causal.Set
 	passingAt time.Time
+	// lentUntil is when fresh saves may next be passed on ahead of first copies.
+	lentUntil time.Time
 }
 
 // Join adds a peer.
@@ -139,8 +143,8 @@ func (s *Scheduler) Turn(p *Peer, l lane.Lane, now time.Time) Turn {
 	switch work {
 	case Push:
 		t.Route = s.route()
-	case Relay:
-		t.Route = p.relay[0].route
+	case Relay, Forward:
+		t.Route = p.relays[work.came()].items[0].route
 	case Answer:
 		if p.servedUntil = (time.Time{}); p.Asked <= Needed && !trickle {
 			p.served = p.Asked
@@ -183,10 +187,8 @@ func (s *Scheduler) Take(p *Peer, t Turn, now time.Time) (Item, bool) {
 		if q := &p.lanes[t.Lane].copies; len(*q) > 0 {
 			return p.copyOf(pop(q), t.Lane, now), true
 		}
-	case Relay:
-		if p.dropStale(now); p.relays(now) && slices.Equal(p.relay[0].route, t.Route) {
-			return pop(&p.relay).Item, true
-		}
+	case Relay, Forward:
+		return s.takeRelayed(p, t, now)
 	case Nothing, Answer:
 	}
 	return Item{}, false
@@ -197,13 +199,25 @@ func (s *Scheduler) Take(p *Peer, t Turn, now time.Time) (Item, bool) {
 // this device for dead, and at is when the next is due.
 func (s *Scheduler) offer(p *Peer, l lane.Lane, next *Job, now time.Time) (work Work, trickle bool, at time.Time) {
 	pushes := p == s.first && next != nil && next.lane(p) == l
+	var forwardAt time.Time
+	if len(p.relays[lane.Urgent].items) > 0 && l == p.forwardLane() {
+		forwardAt = s.relayAt(p, lane.Urgent, now)
+	}
+	forwards := !forwardAt.IsZero() && !now.Before(forwardAt)
 	switch {
+	case l == lane.Bulk && forwards && (!pushes || next.large || !next.Fresh):
+		work = Forward
 	case l == lane.Bulk:
 		work, trickle, at = s.offerBulk(p, pushes, next, now)
 	case len(p.lanes[l].copies) > 0:
 		work = Copy
 	case pushes:
 		work = Push
+	case forwards:
+		work = Forward
+	}
+	if !forwards {
+		at = earliest(at, forwardAt)
 	}
 	if offered := &p.lanes[l].offered; work == Nothing {
 		*offered = time.Time{}
@@ -214,10 +228,9 @@ func (s *Scheduler) offer(p *Peer, l lane.Lane, next *Job, now time.Time) (work 
 }
 
 func (s *Scheduler) offerBulk(p *Peer, pushes bool, next *Job, now time.Time) (work Work, trickle bool, at time.Time) {
-	p.dropStale(now)
-	other, class := p.otherWork(now)
+	other, class := p.otherWork(s.mayRelay(p, lane.Bulk, now))
 	if other == Nothing {
-		p.heldSince, at = time.Time{}, p.relayAt()
+		p.heldSince = time.Time{}
 	} else {
 		if !s.outranked(p, class, next, now) && (!pushes || class < next.class(p) || p.last == Push) {
 			return other, false, at

@@ -12,6 +12,12 @@ import (
 // recentTimes are the ages of files that are fetched before older ones.
 var recentTimes = [...]time.Duration{48 * time.Hour, 30 * 24 * time.Hour}
 
+// A small save is fresh for freshTime, unless more than MaxFresh are to be fetched: nobody waits for each file of a flood.
+const freshTime, MaxFresh = 10 * time.Second, 32
+
+// IsFresh reports whether someone may be waiting for a small save of some age.
+func IsFresh(age time.Duration) bool { return age.Abs() < freshTime }
+
 // Queues has the versions whose content is not here, and is not being fetched.
 type Queues struct {
 	// These are in order, the most pressing first. A version may be in the first by mistake.
@@ -23,6 +29,8 @@ type Queues struct {
 	// Expected has those whose content a peer has promised. They are not fetched meanwhile.
 	Expected causal.Set
 
+	// fresh has the small saves that were fresh as they were queued.
+	fresh causal.Set
 	// recent has those of Current and Large that are younger than each of recentTimes.
 	recent   [len(recentTimes)]causal.Set
 	promises promises
@@ -37,10 +45,22 @@ func (q *Queues) NoteAge(d causal.Dot, age time.Duration) {
 	}
 }
 
+// NoteFresh is called with a fresh, small save that is being queued.
+func (q *Queues) NoteFresh(d causal.Dot) { q.fresh.Add(d) }
+
+// Fresh returns the fresh saves that a peer should supply ahead of its large files.
+func (q *Queues) Fresh(from *copies.Report) causal.Set {
+	if dots := q.Current.Intersect(q.fresh).Minus(q.Expected); dots.Len() <= MaxFresh {
+		return dots.Intersect(from.Content)
+	}
+	return nil
+}
+
 // Unqueue reports whether a version was in a queue.
 func (q *Queues) Unqueue(d causal.Dot) (was bool) {
 	q.Unchecked.Remove(d)
 	q.Expected.Remove(d)
+	q.fresh.Remove(d)
 	for i := range q.recent {
 		q.recent[i].Remove(d)
 	}

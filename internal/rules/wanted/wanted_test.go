@@ -66,3 +66,22 @@ func TestHowLongAPromiseIsWaitedFor(t *testing.T) {
 		}
 	}
 }
+
+func TestFreshSavesGoFirstUnlessTheyAreAFlood(t *testing.T) {
+	var q Queues
+	var peer copies.Report
+	for seq := uint32(1); seq <= MaxFresh+1; seq++ {
+		d := causal.Dot{Seq: seq}
+		q.Current.Add(d)
+		q.NoteFresh(d)
+		peer.Content.Add(d)
+	}
+	if fresh := q.Fresh(&peer); len(fresh) > 0 {
+		t.Errorf("%d files of a flood are fresh", fresh.Len())
+	}
+	q.Unqueue(causal.Dot{Seq: 1})
+	q.Expect(causal.Dot{Seq: 2}, time.Time{})
+	if fresh := q.Fresh(&peer); fresh.Len() != MaxFresh-1 {
+		t.Errorf("%d are fresh, want all but the one that has come and the one that is promised", fresh.Len())
+	}
+}

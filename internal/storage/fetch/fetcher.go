@@ -312,7 +312,7 @@ func (x *Fetcher) advance(t *fetch) {
 		}
 	} else if had == 0 && len(t.missing) > 0 || t.inFlight == 0 {
 		for _, s := range x.sources {
-			if s.hasRoom() && t.servedBy(s) {
+			if (s.hasRoom() || t.rank == Awaited && s.hasRoomForSave()) && t.servedBy(s) {
 				s.Wake()
 			}
 		}

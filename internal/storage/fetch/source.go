@@ -128,6 +128,10 @@ func (s *Source) hasRoom() bool {
 	return !s.stalled && s.inFlight < s.window && len(s.sent[lane.Bulk]) < maxRequests
 }
 
+func (s *Source) hasRoomForSave() bool {
+	return !s.stalled && s.inFlight < s.window+Small && len(s.sent[lane.Bulk]) < maxRequests
+}
+
 // AddSource starts to use a source.
 func (x *Fetcher) AddSource(s *Source) {
 	// On a long path the window would take a second to grow, and a waking may last only a few.
@@ -164,8 +168,10 @@ func (x *Fetcher) Requests(s *Source, last Rank, now time.Time) (ids []content.C
 			break
 		}
 		for _, small := range [...]bool{true, false} {
-			// A small save does not wait for a window that a reader has filled.
-			room := func() bool { return s.hasRoom() || rank == Awaited && small && x.reading() && len(ids) < lookAhead }
+			// A small save does not wait for a window that a reader or a large file has filled.
+			room := func() bool {
+				return s.hasRoom() || rank == Awaited && small && len(ids) < lookAhead && (x.reading() || s.hasRoomForSave())
+			}
 			for i := 0; i < len(x.fetches) && x.active[rank][btoi(!small)] > 0 && room(); i++ {
 				t := x.fetches[i]
 				for len(t.missing) > 0 && t.rank == rank && small == (t.root.Size <= Small) && t.servedBy(s) && room() && (roomy || x.mends(t, 0)) {
