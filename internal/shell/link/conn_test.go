@@ -101,7 +101,7 @@ func serveEnd(t testing.TB, c *Conn) *end {
 	return e
 }
 
-func overTCP(t *testing.T) (a, b *end) {
+func overTCP(t testing.TB) (a, b *end) {
 	x, y := socketPair(t)
 	client, server := secure(t, x, y)
 	return newEnd(t, client, nil, nil), newEnd(t, server, nil, nil)
