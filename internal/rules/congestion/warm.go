@@ -161,9 +161,12 @@ func (m *Model) raise(rate float64) {
 }
 
 // metLimit ends the search for more room. The first limit that the path meets by itself replaces the guess.
-func (m *Model) metLimit(rate, share float64) {
+func (m *Model) metLimit(found, share float64) {
 	if m.roomy, m.limit = 0, max(m.rates.best().total, m.most); m.guessed && share > 2.0/3 {
-		m.peak, m.guessed = min(m.peak, max(rate/share, m.proven)), false
+		m.peak, m.guessed = min(m.peak, max(found/share, m.proven)), false
+		if m.rates.best().own > m.peak { // The guess would otherwise pass for a round's rate, and outlast several.
+			m.rates.reset(rate{m.peak, m.peak})
+		}
 	}
 }
 
