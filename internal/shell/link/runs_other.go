@@ -1,7 +1,0 @@
-//go:build !linux
-
-package link
-
-import "net"
-
-func inRuns(socket net.PacketConn) net.PacketConn { return socket }
