@@ -212,3 +212,13 @@ func TestFollowsTheRateDownAndUp(t *testing.T) {
 		}
 	})
 }
+
+// Behind a long queue no ceiling is set, so only the rate holds the sender back.
+func TestAGuessThatHasOverflowedAQueueIsDropped(t *testing.T) {
+	const link = 1.25e6
+	m := New(new(Uplink), 0, 180*ms)
+	m.latest, m.rtt = rate{link, link}, 240*ms
+	if m.Marked(300*ms, Packet{Sent: 60 * ms}); m.pace() > 1.5*link {
+		t.Errorf("it goes on at %.1f times what got through", m.pace()/link)
+	}
+}
