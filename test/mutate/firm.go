@@ -22,7 +22,7 @@ func retiring() []Mutation {
 		{"reader-asks-nobody", sim.Honest, "calls content not here while a member in reach has it", []Edit{
 			{"replica/demand.go", "return l.demand(id, lane.Urgent).Done", "done := make(chan struct{})\nclose(done)\nreturn done"}}},
 		{"retire-when-here", sim.Kept, "lets an unsynced save retire the one before", []Edit{
-			{state, "at == inEffect && s.here.Has(d)", "s.here.Has(d)"}}},
+			{state, "at == inEffect && (s.here.Has(d) ||", "s.here.Has(d) || at == inEffect && ("}}},
 		{"hidden-is-history", sim.Kept, "lets a synced version expire while only an unsynced one hides it", []Edit{
 			{facts, "a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots())", "a.r.earlier.Dots()"},
 			{facts, "a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier", "a.r.earlier"}}},

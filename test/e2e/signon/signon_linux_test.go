@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"encoding/pem"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -208,7 +209,16 @@ func TestHubsThatAreDownOrEmptied(t *testing.T) {
 	}
 	c.insist("admin", "hubs")
 	c.server.Up()
-	c.wantRefusal(c.try(desktop, ann), "the hubs may have lost that circle")
+	refused := c.try(desktop, ann)
+	c.Eventually("the admin's commands have refilled every hub", func() error { // One goes on without a hub that is slow.
+		if !strings.Contains(refused.Stderr, "Sign-on waits until") {
+			return nil
+		}
+		c.insist("admin", "hubs")
+		refused = c.try(desktop, ann)
+		return errors.New(refused.Stderr)
+	})
+	c.wantRefusal(refused, "the hubs may have lost that circle")
 	laptop.Up()
 	c.insist("admin", "devices", ann)
 	c.wantRefusal(c.try(desktop, ann), "you have a circle already, with laptop")
