@@ -12,15 +12,15 @@ import (
 	"lockbox/internal/shell/link"
 )
 
-// An unplugged network keeps a founder from telling the hubs of its circle.
-type unplugged struct{ link.TCP }
+// An unreachable network keeps a founder from telling the hubs of its circle.
+type unreachable struct{ link.TCP }
 
-func (unplugged) Dial(context.Context, string) (net.Conn, error) { return nil, errors.New("offline") }
+func (unreachable) Dial(context.Context, string) (net.Conn, error) { return nil, errors.New("offline") }
 
 func TestACircleThatTurnsUpAfterAnOffboardingCloses(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	late := newNode(t)
-	late.cfg.Network = unplugged{}
+	late.cfg.Network = unreachable{}
 	_, _, err := Init(late.cfg, "late", must.Get(helpdesk.Staff.Enrol("ann")))
 	a.check(err)
 	late.cfg.Network = a.cfg.Network

@@ -212,6 +212,7 @@ func TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare(t *testing.T) {
 			n.cfg.Network = a.cfg.Network
 			blocks := n.keepFreeBlocks()
 			scene(helpdesk, a, n, func() {
+				n.eventually("caught up", func() bool { return n.Files().Replica().Ready(n.ctx()) == nil })
 				n.put(".lockboxignore", ".env\n", replica.Saved)
 				n.put("early", "1", replica.Saved)
 				n.put(".env", "2", replica.Saved)
