@@ -17,7 +17,9 @@ are those of the day; [the manual](../docs/architecture.md) describes the produc
 | Interfaces | [The mount](mount.md) and [its speed](mount-speed.md), [notices](notices.md), [hearing `syncfs`](hearing-syncfs.md), [files that stay open](open-files.md), [their memory](open-files-memory.md), [directories' times](directory-times.md), [a command's paths](paths-in-the-mount.md), [links and inode numbers](mount-identity.md), [watchers, desktops and sleep](watchers.md), [moving trees](moving-trees.md) and [putting them back](putting-back.md), [the API's limits](api-limits.md), [what a write answers](waiting.md), [the web pages](web-pages.md), [start-up and memory](footprint.md), [the service, manual page and completions](command-plumbing.md), [the launcher](the-launcher.md), [pausing and metered links](pausing.md), [Windows](windows.md) and [its folder](windows-mount.md), [one view of names](view-of-names.md) |
 | Mending 0.3.0 | [Units' seals](unit-seals.md), [taking a unit back](taking-a-unit-back.md), [units in local copies](units-in-local-copies.md), [verdicts](verdicts.md), [one source for each](one-verdict.md), [deposits rehearsed](deposits-rehearsed.md), [simulating units with a depot](simulating-units-with-a-depot.md), [an old circle's notes](sketched-notes.md), [what a depot misses](depot-missed.md), [how it empties](depot-empties.md), [waiting for members](waiting-for-members.md), [where a log ends](where-a-log-ends.md), [locks that last](locks-that-last.md), [a hub's readiness](hub-readiness.md), [changing hubs](changing-hubs.md), [uninformed hubs](uninformed-hubs.md), [rows and titles](people-in-lists.md), [whose a name is](whose-a-name-is.md), [the faults that it admitted](admitted.md) |
 | Ending the losses by cause | [The stand-in](stand-in.md), [waking](waking.md), [parts of files](parts.md), [sync and the keepers](sync-and-keepers.md), [history's floor](history-floor.md), [incomplete units](incomplete-units.md), [a refill by any device](refill-by-any-device.md), [late undos](late-undos.md), [what is at stake](stakes.md), [names after a blackout](names-after-a-blackout.md), [enrolments at each session](enrolments-at-each-session.md), [cutting off old releases](cutting-old-releases.md), and second readings of [the limits](limits-read-again.md), [the fixes](fixes-read-again.md) and [the tests](tests-read-again.md), [three rulings](three-rulings.md) |
-| Real sizes | [Where the time goes](where-the-time-goes.md), [the depot's model](depot-at-size.md), [what a device sends](depot-sending.md), [parts and keys](depot-parts.md), [order and slow saves](order-and-slow-saves.md), [working days](depot-days.md), [the depot's transport](depot-transport.md), [a second reading](depot-read-again.md), [one path for chunks](one-chunk-path.md), [what a hub costs](what-a-hub-costs.md), [a quicker CI](quick-ci.md), [the standby](standby.md) |
+| Real sizes | [Where the time goes](where-the-time-goes.md), [the depot's model](depot-at-size.md), [what a device sends](depot-sending.md), [parts and keys](depot-parts.md), [order and slow saves](order-and-slow-saves.md), [working days](depot-days.md), [the depot's transport](depot-transport.md), [a second reading](depot-read-again.md), [one path for chunks](one-chunk-path.md), [what a hub costs](what-a-hub-costs.md), [a quicker CI](quick-ci.md) |
+| Rescue | [The standby's rules](standby.md), [the log and the device](rescue-device.md), [the keepers](rescue-keepers.md), [inventories](inventories.md), [as people meet it](rescue-as-people-meet-it.md) |
+| Real machines | [Before a sleep](before-a-sleep.md), [providers, proxies, buckets and lists](company-services.md), [a lost region](a-lost-region.md), [the mount and its floor](the-mount-and-its-floor.md), [putting again](putting-again.md), [tests that assume a quick machine](tests-and-stalls.md) |
 | Checking | [The model](model.md), [the simulator](simulator.md), [real programs](real-programs.md), [stricter checks](stricter-checks.md), [the last seeds](last-seeds.md), [features in pairs](feature-pairs.md), [thieves at a return](thieves-at-the-return.md), [the lab](lab.md), [the fleet](fleet.md) and [its mass return](mass-return.md), [the outside check](outside-check.md), [one judge for both](one-judge.md), [real processes](real-process-tests.md), [power cuts](power-cuts.md), [the security review](security-review.md), [floods](floods.md), [the manual's caveats](caveats.md), [what the last fixes broke](last-fixes.md), [leads that nobody has followed](leads.md), [two liars](two-liars.md) |
 
 [`bugs/`](bugs) has a page for each fault that a check found: its symptom, its cause, what let it in, and the test that

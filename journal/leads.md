@@ -3,12 +3,22 @@
 The first sections have what the fixes to 0.3.1 and 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
 
+## Left open by rescue, laptops and the fleet
+
+- Nothing undoes a standby's eviction, though its ticket and inventories stay for 30 days. The simulator has no units, so rule 12 has only unit tests and the model.
+- `Entrust` carries a circle's whole log in a hello of 64 KiB, which about 35 joins outgrow. That is by reading, and a `Plea` may make up for it.
+- Hubs with standbys have had no load test, nor a start with many inventories. A small run took 23% more CPU with them. A hub sends `Standbys` again though nothing has changed.
+- A save after an import takes about 48 ms or over 130, with or without a standby. A farther depot may be chosen.
+- Any signal, even a stop, makes a call that waits on the mount fail with `EINTR`. `cd` and `test -e` take that for a missing file.
+- NetworkManager's script has run only from the .deb, on a wired link. On WinFsp, by reading, opening an absent database or waiting to catch up can still stall the drive.
+- Ignore rules add about 30% to the mount's work for a new file. At 200,000 files the page of deleted files, a search and any `pin` each take over a second.
+- Snapshots are about 40% of devices' syncs in a fleet. Relayed streams never resume TLS. The lab's hubs collect garbage less often than real ones.
+- Hubs that are nine tenths busy still miss 3 to 6 points of saves after a fault. An idle device takes 2 to 4 s to leave a hub that is cut off.
+
 ## Left open by the depot at real sizes
 
-Possible losses, by reading. Each needs the author's disk lost too:
-
-- A difference that is sealed before its depositor has collected the deletion of its base, and reaches the depot after the base's holder has left, on a full disk.
-- A unit's version is kept as a base only once a label that names it has been read.
+A possible loss, by reading: an edit's author and the holder of its base use different keepers, which have yet to pass on either parcel. The holder deletes the base on a full disk, and the author is lost before the deletion reaches its keeper.
+Closing that takes a keeper's word that the others have the deletion, which no frame gives.
 
 Seen, and in 0.3.1 too:
 
@@ -16,12 +26,11 @@ Seen, and in 0.3.1 too:
 - `put` of a `cp -a` of a local copy brings back files that another device has deleted or moved.
 - `tar --remove-files` deletes its first files before the archive is saved, so those deletions can arrive while the archive has one copy.
 - A save as vim and emacs make it, and a log's rotation, deposit the old bytes and the new ones whole. With a small quota the other device lists only the backup until all has crossed.
-- Once, `rm` of two files that another device had last saved left each as a conflict copy. Four short scripts did not repeat it.
 
 Seen:
 
-- A deletion that follows a file that does not fit is not applied, and `sync` names only the large file. `rm` of a file of which only a part is here deletes the part, and the file comes back with the rest.
-- A metered `sync` says that the depot cannot supply changes that only wait to be read. On a full disk that refuses names, `status` begins "Safe to close the lid".
+- A deletion that follows a file that does not fit is not applied, and `sync` names only the large file.
+- A metered `sync` says that the depot cannot supply changes that only wait to be read.
 - A home that is restored from before an undo forgets it, so `recover` applies the thief's later changes until it is run again.
 - `sync --wait deposited` waits out its timeout for a file that is in parts, and takes 22 s when a member has just frozen.
 - Parts from an evicted author stay on the collector's disk after `recover --discard`. For some seconds after a start, `--at-risk` calls the depot unreachable.
@@ -49,7 +58,6 @@ By reading:
 - A refill that is cut off half sent can stop other devices from refilling, so a unit in it is empty until its author is back. That was seen once, in a test.
 - By reading, a unit's state whose sum has been forgotten is not compared with its last seal before it is copied. A purge after a rebuild frees a deleted file that an absent cache may have renamed.
 - The stand-in's search for groups is not cut into steps.
-- `service install` has met only a script in place of `systemctl`.
 - By reading, a last contact can be dated up to 8.5 s late, which `admin locks` takes for running.
 - The runs across machines in `docs/performance.md` may have had no UDP.
 - The lab can stop a dormant device before it has a crashed member's deposits, and then [fails its check](where-the-time-goes.md#one-check-failed).
