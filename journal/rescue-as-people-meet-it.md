@@ -38,6 +38,6 @@ Of the tests with an organisation, and 108 scripts, these noticed:
 |---|---|---|
 | Adding a second hub before the first had started was refused. | Standbys' shares were guarded as unlock shares are. | Undone. A standby's locks nobody out, and `restore-shares` remakes it. |
 | Circles with a device of 0.3.1 stopped syncing. | By design: that release would wait for the standby. | Such an organisation turns the policy off, and so do those tests. |
-| A circle that was founded and never started is known to the hubs. | `init` is the only moment with the phrase, so it lodges the share. | Kept. An offboarding now evicts such a circle, where the hubs used to refuse it. |
+| A circle that was founded and never started is known to the hubs. | `init` is the only moment with the phrase, so it lodges the share. | Undone. Each home that was thrown away after `init` stayed a member, took one of its user's circles and made the device's name ambiguous. The piece is now only reserved until the first start, before which the hubs have no file to give. |
 | Someone whose last device was evicted could not sign on afresh. | Rule 4 | They are sent to a rescue, or to have the standby evicted. |
 | A file that was too large for the depot's quota opened at the desktop, whole. | The inventory had its chunks, and a member fetches by id. | Kept. |

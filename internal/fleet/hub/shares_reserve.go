@@ -102,7 +102,12 @@ func (s *shares) expected(d *session, m *wire.Reserve, v verdict) (user string, 
 		}
 		return known.User(), s.shutOut(known.Log)
 	}
-	first, refusal := s.checkFounding(d, m.Founding, v)
+	return s.founder(d, m.Founding, v)
+}
+
+// founder returns the user of a device that may found a circle with some records. It stores nothing.
+func (s *shares) founder(d *session, records [][]byte, v verdict) (user string, _ *wire.Refusal) {
+	first, refusal := s.checkFounding(d, records, v)
 	if refusal != nil {
 		return "", refusal
 	} else if !first.Log.Live(d.device) {

@@ -66,14 +66,9 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 	defer s.store.release(r)
 	if s.unlisted() != nil || !r.placement().keeps(nil) {
 		return errNotKeeper
-	} else if len(m.Records) == 0 { // Hearing them would do this.
-		s.peers.consult(ctx, r)
 	}
-	if refusal := s.hearRecords(ctx, share.HomeOf(r.id, member), m.Records); refusal != nil {
-		return refusal
-	} else if log := r.dossier().Log; !log.Live(member) {
-		return errNotMember
-	} else if refusal := s.shutOut(log); refusal != nil {
+	user, refusal := s.sponsor(ctx, &session{device: member, room: r}, m.Records)
+	if refusal != nil {
 		return refusal
 	}
 	if m.Piece != nil {
@@ -83,7 +78,6 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 			return errNoRescues
 		}
 	}
-	var refusal *wire.Refusal
 	err = s.update(t.Home, func(e *vault.Entry, known bool) bool {
 		log := r.dossier().Log
 		_, joined := log.Device(t.Home.Device)
@@ -96,7 +90,7 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 		case m.Piece == nil:
 			e.Ticket = m.Ticket
 			return true
-		case !s.turnsOf(r.dossier().User(), true).Allow():
+		case !s.turnsOf(user, true).Allow():
 			refusal = wire.Refuse(wire.Denied, "this user has made too many standbys of late")
 			return false
 		}
@@ -112,6 +106,23 @@ func (s *shares) lodge(ctx context.Context, c *wire.Conn, member circle.DeviceID
 		c.Write(0, &wire.Done{})
 	}
 	return refusal
+}
+
+// sponsor returns the user of a member that lodges. A circle that is being founded gets no room
+// until it starts, so that a home which is thrown away before then leaves no member behind.
+func (s *shares) sponsor(ctx context.Context, d *session, records [][]byte) (user string, _ *wire.Refusal) {
+	if len(records) <= 1 { // Hearing more does this.
+		if v := s.peers.consult(ctx, d.room); d.room.dossier().Log.Len() == 0 {
+			return s.founder(d, records, v)
+		}
+	} else if refusal := s.hearRecords(ctx, share.HomeOf(d.room.id, d.device), records); refusal != nil {
+		return "", refusal
+	}
+	known := d.room.dossier()
+	if !known.Log.Live(d.device) {
+		return "", errNotMember
+	}
+	return known.User(), s.shutOut(known.Log)
 }
 
 // recallStandby adds what the other keepers remember of a standby, once this hub has been given its piece again.
@@ -157,11 +168,15 @@ func (s *shares) retire(e *vault.Entry) bool {
 }
 
 // standbysJoined has the other keepers make any piece that they missed, for the standbys in a log's last records.
+// Of a log that is wholly new here, that is due only for a piece that came before its circle.
 func (s *shares) standbysJoined(log *circle.Log, last int) {
 	for _, r := range log.Records()[log.Len()-last:] {
-		if r.ForStandby() && log.Serves(r.Subject) && last < log.Len() {
+		if r.ForStandby() && log.Serves(r.Subject) {
 			s.peers.running.Go(func() {
-				_ = s.tend(s.peers.ctx, share.HomeOf(log.ID(), r.Subject)) // The next sweep tries again, and reports a failing disk.
+				home := share.HomeOf(log.ID(), r.Subject)
+				if e, _ := s.get(home); last < log.Len() || e != nil && e.Reserved != 0 {
+					_ = s.tend(s.peers.ctx, home) // The next sweep tries again, and reports a failing disk.
+				}
 			})
 		}
 	}

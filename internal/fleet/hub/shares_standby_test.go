@@ -47,6 +47,24 @@ func TestAKeeperThatMissedAStandbyMakesItsPiece(t *testing.T) {
 	})
 }
 
+func TestAStandbyThatIsLodgedAtAFoundingWaitsForItsCircleToStart(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		o.Check(o.Admin.Operator.SetRescuing(t.Context(), true, 1<<30))
+		l := &loss{t: t, o: o, desk: appoint(t, o, "desk", org.Helpdesk, year)}
+		l.laptop = must.Get(hubtest.Found("laptop", must.Get(o.Admin.Staff.Enrol("Ann"))))
+		o.Cut("laptop", o.Hubs[0].Host)
+		l.standby = must.Get(l.laptop.MakeStandby(t.Context(), o.Host("laptop")))
+		o.Pass(2 * time.Hour)
+		l.expectHeld(2, 2)
+
+		o.Start(l.laptop)
+		o.Pass(20 * time.Second)
+		l.laptop.Stop()
+		l.expectHeld(3, 3)
+		l.expectRescue()
+	})
+}
+
 func TestAKeeperFromABackupIsBelievedOnceTheOthersAgree(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		l, backup := lose(t, o), t.TempDir()

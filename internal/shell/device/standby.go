@@ -85,6 +85,7 @@ func (s *newStandby) forget() {
 }
 
 // foundStandby gives a new circle its standby, if the organisation's policy is to. The home has been written.
+// The hubs hear of the join at the first start.
 func (h *home) foundStandby(ctx context.Context, e *entrance, keys *identity.Keys, log *circle.Log, phrase string) (made bool, err error) {
 	if e.hubs.List == nil {
 		return false, nil
@@ -110,11 +111,7 @@ func (h *home) foundStandby(ctx context.Context, e *entrance, keys *identity.Key
 	if log, err = log.Merge(s.join); err == nil {
 		err = sidecar.WriteLog(h.Disk, log)
 	}
-	if err != nil {
-		return false, err
-	}
-	_ = s.reserve(ctx, log) // Otherwise they hear of the join at the first start.
-	return true, nil
+	return err == nil, err
 }
 
 // evictAll signs the evictions of some keys, each following the last, and returns the log with them. It stores nothing.

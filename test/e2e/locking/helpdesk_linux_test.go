@@ -68,7 +68,7 @@ func TestTheAdminSeesWhatAnEvictionWouldSeal(t *testing.T) {
 func TestAnOffboardedUsersEnrolment(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	company := w.Org(3).WithoutStandbys() // A circle that gets one is known to the hubs from its founding.
+	company := w.Org(3)
 	file := w.Path("enrolment")
 	company.Admin.Run("admin", "enrol", "ana", "--out", file)
 	early, late := w.Node("early"), w.Node("late")

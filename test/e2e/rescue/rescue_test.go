@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -238,6 +239,22 @@ func TestARescueThatTakesNothingCanGoOnEmpty(t *testing.T) {
 	fresh.Run("rescue", "--empty", "--yes")
 	fresh.Save("notes", "from the hotel")
 	c.says(fresh.Run("ls"), "notes")
+}
+
+func TestAHomeThatIsThrownAwayBeforeItStartsLeavesNoMember(t *testing.T) {
+	t.Parallel()
+	c := &company{t: t, World: proctest.New(t)}
+	c.Org = c.World.Org(3)
+	c.Admin.Run("admin", "enrol", "ada", "--out", c.Path("enrolment"))
+	laptop := c.Node("laptop")
+	for range 2 {
+		c.check(os.RemoveAll(laptop.Home))
+		laptop.Run("init", "--name", "laptop", "--enrol", c.Path("enrolment"))
+	}
+	c.says(c.Admin.Run("admin", "enrolments", "--never-started"), "ada")
+	laptop.Up()
+	ready(laptop)
+	c.has("laptop member")
 }
 
 func TestARefusedRescueChangesNothing(t *testing.T) {
