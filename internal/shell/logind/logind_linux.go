@@ -1,11 +1,13 @@
 package logind
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/godbus/dbus/v5"
@@ -65,6 +67,8 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 	) != nil {
 		return false
 	}
+	var limit delayLimit
+	go limit.ask(ctx, bus) // It ends with the bus.
 	delay := delaySleep(ctx, bus, why)
 	defer func() { _ = delay.Close() }()
 	if returned {
@@ -87,7 +91,7 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 			}
 		}
 		if sleeps {
-			hooks.Sleep(warning(ctx, bus, delay))
+			hooks.Sleep(warning(ctx, bus, delay, &limit))
 			_ = delay.Close()
 			overdue = time.After(wakeLimit)
 			continue
@@ -100,19 +104,28 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 	}
 }
 
-func warning(ctx context.Context, bus *dbus.Conn, delay *os.File) Warning {
-	w := Warning{At: time.Now(), Limit: usualLimit, Delay: delay}
-	w.programsBusy = func(ctx context.Context) bool { return programsBusy(ctx, bus) }
+// A delayLimit is the last InhibitDelayMaxSec that logind has given, in microseconds, or zero.
+// It may be too busy to repeat that as a sleep begins.
+type delayLimit struct{ atomic.Int64 }
+
+func (l *delayLimit) ask(ctx context.Context, bus *dbus.Conn) {
 	if micros, ok := property(ctx, bus, "InhibitDelayMaxUSec").(uint64); ok {
-		w.Limit = time.Duration(min(micros, uint64(time.Hour.Microseconds()))) * time.Microsecond // It can be infinite.
+		l.Store(int64(max(1, min(micros, uint64(time.Hour.Microseconds()))))) // It can be infinite.
 	}
+}
+
+func warning(ctx context.Context, bus *dbus.Conn, delay *os.File, limit *delayLimit) Warning {
+	w := Warning{At: time.Now(), Delay: delay}
+	w.programsBusy = func(ctx context.Context) bool { return programsBusy(ctx, bus) }
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	limit.ask(ctx, bus)
+	w.Limit = cmp.Or(time.Duration(limit.Load())*time.Microsecond, usualLimit)
 	return w
 }
 
-// property returns nil if logind does not give it in time.
+// property returns nil if logind does not give it before ctx ends.
 func property(ctx context.Context, bus *dbus.Conn, name string) any {
-	ctx, cancel := context.WithTimeout(ctx, answerLimit)
-	defer cancel()
 	var value dbus.Variant
 	_ = bus.Object(logind, logindPath).CallWithContext(ctx, busName+".Properties.Get", 0, logindManager, name).Store(&value) // Then it stays empty.
 	return value.Value()

@@ -25,9 +25,10 @@ func newOffice(t *testing.T) home {
 	return home{w, o.Hubs[0], devices[0], devices[1]}
 }
 
-// withLogind starts the laptop again, with a mount and a login manager.
-func withLogind(t *testing.T, h home) *proctest.Logind {
+// withLogind starts the laptop again, with a mount and a login manager that lets a sleep be delayed for some time.
+func withLogind(t *testing.T, h home, limit time.Duration) *proctest.Logind {
 	logind := h.Logind()
+	logind.Allow(limit)
 	h.laptop.Stop()
 	h.laptop.Env = append(h.laptop.Env, logind.Env)
 	t.Cleanup(func() { _ = syscall.Unmount(h.Path("folder"), syscall.MNT_DETACH) }) // It may have been killed.
@@ -40,8 +41,7 @@ func TestAProgramThatSavesAtTheWarningFinishes(t *testing.T) {
 	for why, begin := range map[string]func(*testing.T) home{sending: newHome, locking: newOffice} {
 		t.Run(why, func(t *testing.T) {
 			h := begin(t)
-			logind := withLogind(t, h)
-			logind.Allow(time.Hour)
+			logind := withLogind(t, h, time.Hour)
 			released, finish := logind.Inhibited(why), logind.Hold("a password manager")
 			logind.Announce(true)
 			logind.AwaitPolling()
@@ -63,9 +63,8 @@ func TestAProgramThatSavesAtTheWarningFinishes(t *testing.T) {
 
 func TestAProgramThatNeverFinishesDoesNotKeepALaptopUnlocked(t *testing.T) {
 	h := newOffice(t)
-	logind := withLogind(t, h)
+	logind := withLogind(t, h, time.Second)
 	released := logind.Inhibited(locking)
-	logind.Allow(time.Second)
 	logind.Hold("a program that hangs")
 	logind.Announce(true)
 	released()
@@ -85,7 +84,7 @@ func TestWhatASleepLeavesBehindIsToldOnWaking(t *testing.T) {
 			desktop := h.Desktop()
 			desktop.LogIn()
 			h.laptop.Env = append(h.laptop.Env, desktop.Env...)
-			logind := withLogind(t, h)
+			logind := withLogind(t, h, 5*time.Second)
 			released := logind.Inhibited(why)
 			h.hub.Kill()
 			h.laptop.Save("late", "work")
