@@ -190,7 +190,7 @@ func (w *world) depositStands(s *save, survivors []*device, excused func(excuse)
 		return false
 	}
 	var why excuse
-	if !slices.ContainsFunc(survivors, func(d *device) bool { return s.deposit.log.Live(d.id()) }) {
+	if w.stocked && !slices.ContainsFunc(survivors, func(d *device) bool { return s.deposit.log.Live(d.id()) }) { // Only a mishap takes them all.
 		why = nobodyToCollect
 	} else if have := stockOf(survivors); !w.showsIn(s, have) {
 		why = w.whyUndeposited(s, w.gapOf(s.versions, have), survivors)
