@@ -9,4 +9,4 @@ In the script the eviction now arrives in 10 to 15 s. Sharing one rate among the
 
 **Cost.** Just after a late answer, a healed partition is noticed by the next round, up to 3 s later.
 
-**Test.** `TestALaptopOnASlowLinkHearsOfAnEviction`.
+**Tests.** `TestALaptopOnASlowLinkHearsOfAnEviction`, and for the time `TestALaptopsPingsLeaveASlowLinkRoomForAnEviction`, on a fake clock. There 40 runs took 12 to 36 s, and four without the fix 52 s or more.

@@ -114,6 +114,7 @@ type Memory struct {
 	Passes func(data []byte, from, to netip.AddrPort) bool
 
 	shape    atomic.Pointer[Shape]
+	own      sync.Map // netip.AddrPort to the Shape that it has instead
 	stations sync.Map // netip.AddrPort to *station
 }
 
@@ -125,6 +126,16 @@ type station struct {
 // Reshape sets the links, for the datagrams sent from now on.
 func (m *Memory) Reshape(shape Shape) { m.shape.Store(&shape) }
 
+// ReshapeAt gives one address a link that differs from the others.
+func (m *Memory) ReshapeAt(addr netip.AddrPort, shape Shape) { m.own.Store(addr, shape) }
+
+func (m *Memory) shapeAt(addr netip.AddrPort) Shape {
+	if shape, ok := m.own.Load(addr); ok {
+		return shape.(Shape)
+	}
+	return *m.shape.Load()
+}
+
 // Listen returns a socket, which replaces any other at addr.
 func (m *Memory) Listen(addr netip.AddrPort) *Socket {
 	from := &station{}
@@ -133,9 +144,9 @@ func (m *Memory) Listen(addr netip.AddrPort) *Socket {
 		if m.Passes != nil && !m.Passes(data, addr, there) || !listening {
 			return
 		}
-		to, shape, data := found.(*station), *m.shape.Load(), bytes.Clone(data)
-		from.up.Up(shape, len(data)+Headers, func(arrived time.Time) {
-			to.down.Down(shape, len(data)+Headers, arrived, func(time.Time) { to.Deliver(data, addr) })
+		to, near, far, data := found.(*station), m.shapeAt(addr), m.shapeAt(there), bytes.Clone(data)
+		from.up.Up(near, len(data)+Headers, func(arrived time.Time) {
+			to.down.Down(far, len(data)+Headers, arrived, func(time.Time) { to.Deliver(data, addr) })
 		})
 	})
 	m.stations.Store(addr, from)

@@ -71,13 +71,9 @@ func TestALaptopOnASlowLinkHearsOfAnEviction(t *testing.T) {
 	d[0].Run("evict", "lost", "--yes")
 
 	cable.Reshape(wan.Shape{Mbit: 0.064, RTT: 120 * time.Millisecond, Buffer: 2 * time.Second})
-	began := time.Now()
 	laptop.Up()
 	laptop.Save("note", proctest.Random(2000))
 	laptop.Await("hears of the eviction", func(s api.Status) bool { return !slices.Contains(s.Members, d[1].ID) })
-	if took := time.Since(began); took > time.Minute {
-		t.Errorf("it took %v", took)
-	}
 }
 
 func TestEvictWaitsForAMemberWhoseLinkItResets(t *testing.T) {
