@@ -62,7 +62,7 @@ func readiness(log *circle.Log, word *wire.Standbys, list *org.HubList) (r Readi
 	case r.Pieces < share.Needed(list):
 		r.Why = "too few of the hubs in reach hold a piece of the standby's share. If that lasts" + remedy
 	case stale:
-		r.Works, r.Why = true, "the standby's share was given to a root key or to hubs that have since been replaced" + remedy
+		r.Works, r.Why = true, "the standby's share was given to a root key or to hubs that have since been replaced"+remedy
 	default:
 		r.Works = true
 	}
