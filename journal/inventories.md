@@ -42,15 +42,16 @@ Invariant 3 and rule 12 are in unit tests and the model only: the simulator has 
 
 ## What it takes
 
-`path-rescue` has 20,000 files of 4 KiB, at 100 Mbit/s and 30 ms. These runs were on a machine with three runnable threads for each core.
+`path-rescue` has 20,000 files of 4 KiB, at 100 Mbit/s and 30 ms. These are three runs on a quiet machine of 32 cores.
 
 | | Goal | Runs |
 |---|---|---|
-| From the approval to the whole listing | 10 s | 6.0 and 6.9 s. With 80,000 files, 13 s. |
-| Then to the newest file, of 1 MB | 1 s | Under 0.1 s |
-| Waking to the newest file, without and with a standby | No difference | 121 to 125 ms, and 122 to 130 |
-| A save of 66 kB to deposited, likewise | No difference | Not shown: each was about 48 ms in some runs and over 130 in others. |
-| Added to the saves' upload | A tenth | 1 to 2% |
+| From the approval to the whole listing | 10 s | 5.1, 5.2 and 7.6 s |
+| Then to the newest file, of 1 MB | 1 s | Under 6 ms. It is unsynced, so the listing has waited for it. |
+| Then to every file | | 6.9 to 7.5 s |
+| Waking to the newest file, without and with a standby | No difference | 118 to 120 ms, and 119 |
+| A save of 66 kB to deposited, likewise | No difference | 42 ms, and 41 to 43 |
+| Added to the saves' upload | A tenth | 1% |
 | Added to the import's upload | A tenth | 13%, a miss. It is about 650 bytes a file, since the inventory has each envelope again. |
 
 ## Wrong guesses
