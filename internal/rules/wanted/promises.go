@@ -43,7 +43,8 @@ func (q *Queues) Broken(book *copies.Book, now time.Time) (broken causal.Set) {
 	} else if quiet >= PromiseStep {
 		broken = p.ripe.Intersect(q.Expected)
 	}
-	if p.ripe, p.lookedAt = q.Expected.Minus(book.Thin(q.Expected)), now; now.Sub(p.agedAt) >= PromiseTime {
+	// The second holder may be out of reach, and so unable both to report and to pass it on.
+	if p.ripe, p.lookedAt = q.Expected.Minus(book.Thin(q.Expected).Minus(book.Firm)), now; now.Sub(p.agedAt) >= PromiseTime {
 		broken, p.old, p.agedAt = broken.Union(p.old.Intersect(q.Expected)), p.ripe, now
 	}
 	return broken

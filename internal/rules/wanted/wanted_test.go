@@ -85,3 +85,17 @@ func TestFreshSavesGoFirstUnlessTheyAreAFlood(t *testing.T) {
 		t.Errorf("%d are fresh, want all but the one that has come and the one that is promised", fresh.Len())
 	}
 }
+
+func TestOtherPromisesDoNotPutOffASaveThatIsFirm(t *testing.T) {
+	var q Queues
+	first, now := causal.Dot{Seq: 1}, time.Unix(1e9, 0)
+	book := copies.Book{Firm: causal.SetOf(first)}
+	for seq := uint32(1); seq <= 20; seq++ {
+		q.Expect(causal.Dot{Seq: seq}, now)
+		now = now.Add(PromiseStep)
+		if q.Broken(&book, now).Has(first) {
+			return
+		}
+	}
+	t.Error("it is still expected from a holder that is out of reach")
+}
