@@ -47,6 +47,8 @@ type stocking struct {
 	// taken that in, and agreed that it has taken in any.
 	own            *parcel.Inventories
 	heeded, agreed bool
+	// failedEarly says that the depot has lacked some content while another keeper may have had it.
+	failedEarly bool
 	// sound is the work on the inventory that a rescue would take, and fresh that on its successor.
 	sound, fresh *stockWork
 	// pending is the parcel that awaits an answer.
@@ -113,6 +115,9 @@ func (r *Replica) saveInventories() {
 // noteInventories takes the depot's word on the last page of a listing.
 func (s *DepotSession) noteInventories(own *parcel.Inventories) {
 	s.own, s.heeded = own, false
+	if s.failedEarly {
+		s.r.noteFetched()
+	}
 	if own != nil {
 		s.link.Wake(lane.Bulk)
 	}

@@ -379,6 +379,27 @@ func TestALoneMachineAsksTheDepotForWhatNoInventoryThatItTookKeeps(t *testing.T)
 	second.wantFile("film", film)
 }
 
+func TestAMachineAsksAgainOnceAnAbsentKeeperIsBack(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop, film := n[0], random(500_000)
+	w.work(laptop, func() { laptop.put("film", film) })
+	w.lose(laptop)
+	m, _ := w.rescue()
+	l := w.dial(m)
+	l.short, l.bare = true, true
+	w.run(time.Minute)
+	if m.Status().Inventory.Fetching != 1 {
+		t.Fatal("the film is not awaited while a keeper is away")
+	}
+	l.short, l.bare = false, false
+	w.depot.SetQuota(1 << 29) // That brings a listing.
+	w.run(time.Minute)
+	if m.Status().Inventory.Fetching != 0 {
+		t.Error("the film is not fetched by itself")
+	}
+	m.wantFile("film", film)
+}
+
 func TestAnInventorySaysWhatItLacks(t *testing.T) {
 	w, n := newGuarded(t, "laptop", "desktop")
 	laptop := n[0]

@@ -24,6 +24,8 @@ type line struct {
 	up, down int
 	// short has the depot say that another keeper is silent.
 	short bool
+	// bare has it lack every chunk.
+	bare bool
 	// ahead is how many more frames it reads before it hands any over.
 	ahead int
 	err   error
@@ -63,6 +65,9 @@ func (l *line) pull(conn *hub.Conn) (frames [][]byte) {
 		} else if l.short {
 			frame = calledShort(frame)
 		}
+		if l.bare {
+			frame = withoutData(frame)
+		}
 		frames, l.down = append(frames, frame), l.down+len(frame)
 	}
 	return frames
@@ -81,6 +86,14 @@ func calledShort(frame []byte) []byte {
 	if page, ok := f.(*parcel.Listing); ok {
 		page.Short = true
 		return new(parcel.Codec).Append(nil, page)
+	}
+	return frame
+}
+
+func withoutData(frame []byte) []byte {
+	f, _ := new(parcel.Codec).Parse(frame)
+	if chunk, ok := f.(*parcel.Chunk); ok {
+		return new(parcel.Codec).Append(nil, &parcel.Chunk{ID: chunk.ID})
 	}
 	return frame
 }

@@ -124,7 +124,7 @@ func (e *env) rescueProgress() func(unlock.Progress) {
 		case !p.Approved && (last.Code == "" || last.Approved):
 			e.notef("Call your helpdesk, and read them this code, never the phrase:\n\n    %s\n\nLeave this running. It goes on once they have approved it.", p.Code)
 		}
-		if p.Short && !last.Short && p.Approved {
+		if p.Short && p.Approved && (!last.Short || !last.Approved) {
 			e.notef("Too few of your circle's hubs are in reach. This keeps trying for a while.")
 		}
 		last = p
