@@ -112,7 +112,7 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 	select {
 	case <-d.Done:
 	case <-ended:
-		return false, ErrNotHere
+		return false, ErrLocking
 	case <-l.ctx.Done():
 		return false, context.Cause(l.ctx)
 	}
@@ -121,7 +121,7 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 	}
 	err = r.clock.Await(l.ctx, func() (bool, error) {
 		if r.wants.patience.enders > 0 {
-			return true, ErrNotHere
+			return true, ErrLocking
 		}
 		again = r.wants.flows > flows
 		return again || !r.wants.reconnecting() && (r.depot.open() != nil || !r.awaitsDepot(0)), nil
@@ -144,7 +144,7 @@ func (p *patience) ended() chan struct{} {
 }
 
 // EndWaits is for a device that is about to lock. Until resume is called, whoever waits for content
-// that is not here fails with ErrNotHere, and so lets go of what it holds.
+// that is not here fails with ErrLocking, and so lets go of what it holds.
 func (r *Replica) EndWaits() (resume func()) {
 	p := &r.wants.patience
 	r.mu.Lock()
@@ -160,8 +160,14 @@ func (r *Replica) EndWaits() (resume func()) {
 		p.enders--
 		if p.enders == 0 {
 			p.end = nil
+			r.clock.Signal(Progress)
 		}
 	}
+}
+
+// AwaitPatience returns once no EndWaits is in force.
+func (r *Replica) AwaitPatience(ctx context.Context) error {
+	return r.clock.Await(ctx, func() (bool, error) { return r.wants.patience.enders == 0, nil })
 }
 
 // awaitRoom keeps a reader of more than the disk holds from outrunning collection.

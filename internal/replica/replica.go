@@ -40,6 +40,7 @@ var (
 	ErrCatchingUp = errors.New("this device is still catching up: bring another member online, and try again")
 	ErrDamaged    = errors.New("this device's copy is damaged: it is fetched again when a member that has it is online")
 	ErrNotHere    = errors.New("its content is not on this device, and no member in reach has it")
+	ErrLocking    = errors.New("its content is not on this device, which is locking")
 	ErrLost       = errors.New("a change was lost before it was synced, since no member has its content: save it again")
 	ErrClosed     = errors.New("the device has stopped")
 	ErrRebuild    = errors.New("this device's index is damaged: it is rebuilt at the next start")

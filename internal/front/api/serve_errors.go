@@ -57,6 +57,7 @@ var causes = []struct {
 	{replica.ErrRemoved, http.StatusForbidden, "removed", ""},
 	{files.ErrFetchStalled, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrNotHere, http.StatusServiceUnavailable, "not-here", ""},
+	{replica.ErrLocking, http.StatusServiceUnavailable, "not-here", ""},
 	{replica.ErrLeaving, http.StatusServiceUnavailable, "busy", ""},
 	{replica.ErrPaused, http.StatusServiceUnavailable, "paused", ""},
 	{replica.ErrLost, http.StatusInternalServerError, "damaged", ""},

@@ -73,7 +73,7 @@ func (env *env) Errno(err error) syscall.Errno {
 		return 0
 	case errors.Is(err, replica.ErrCatchingUp):
 		return syscall.EAGAIN
-	case errors.Is(err, replica.ErrRemoved), env.ctx.Err() != nil:
+	case errors.Is(err, replica.ErrRemoved), errors.Is(err, replica.ErrLocking), env.ctx.Err() != nil:
 		return errStopped
 	case errors.Is(err, context.Canceled):
 		return syscall.EINTR

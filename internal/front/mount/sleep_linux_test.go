@@ -172,3 +172,24 @@ func TestALockDoesNotWaitForAFileThatIsNotHere(t *testing.T) {
 		})
 	}
 }
+
+// A copier whose read fails closes what it has written, and a close says that a rewrite is whole.
+func TestALockLeavesAWaitingCopyUnfinished(t *testing.T) {
+	a, b, c, _ := withoutContent(t, "film")
+	c.write("report", "whole")
+	c.Run("sync")
+	a.Pause()
+	b.Pause()
+	copier := c.start(`echo open; exec cat "$1" film > report`, a.world.WriteFile("start", "part"))
+	copier.await("open")
+	c.eventually("report", "part")
+	c.Run("lock")
+	_ = copier.Wait() // It fails.
+	a.Resume()
+	b.Resume()
+	c.Run("unlock")
+	a.world.Eventually("the folder is mounted", func() error { return errIf(!c.mounted(), "it is not") })
+	c.Run("sync")
+	c.expect("report", "whole")
+	c.awaitOutput(`cat report*unfinished*`, "part")
+}
