@@ -19,7 +19,7 @@ are those of the day; [the manual](../docs/architecture.md) describes the produc
 | Ending the losses by cause | [The stand-in](stand-in.md), [waking](waking.md), [parts of files](parts.md), [sync and the keepers](sync-and-keepers.md), [history's floor](history-floor.md), [incomplete units](incomplete-units.md), [a refill by any device](refill-by-any-device.md), [late undos](late-undos.md), [what is at stake](stakes.md), [names after a blackout](names-after-a-blackout.md), [enrolments at each session](enrolments-at-each-session.md), [cutting off old releases](cutting-old-releases.md), and second readings of [the limits](limits-read-again.md), [the fixes](fixes-read-again.md) and [the tests](tests-read-again.md), [three rulings](three-rulings.md) |
 | Real sizes | [Where the time goes](where-the-time-goes.md), [the depot's model](depot-at-size.md), [what a device sends](depot-sending.md), [parts and keys](depot-parts.md), [order and slow saves](order-and-slow-saves.md), [working days](depot-days.md), [the depot's transport](depot-transport.md), [a second reading](depot-read-again.md), [one path for chunks](one-chunk-path.md), [what a hub costs](what-a-hub-costs.md), [a quicker CI](quick-ci.md) |
 | Rescue | [The standby's rules](standby.md), [the log and the device](rescue-device.md), [the keepers](rescue-keepers.md), [inventories](inventories.md), [as people meet it](rescue-as-people-meet-it.md) |
-| Real machines | [Before a sleep](before-a-sleep.md), [providers, proxies, buckets and lists](company-services.md), [a lost region](a-lost-region.md), [the mount and its floor](the-mount-and-its-floor.md), [putting again](putting-again.md), [tests that assume a quick machine](tests-and-stalls.md) |
+| Real machines | [Before a sleep](before-a-sleep.md), [providers, proxies, buckets and lists](company-services.md), [a lost region](a-lost-region.md), [busy links](busy-links.md), [the mount and its floor](the-mount-and-its-floor.md), [putting again](putting-again.md), [tests that assume a quick machine](tests-and-stalls.md) |
 | Checking | [The model](model.md), [the simulator](simulator.md), [real programs](real-programs.md), [stricter checks](stricter-checks.md), [the last seeds](last-seeds.md), [features in pairs](feature-pairs.md), [thieves at a return](thieves-at-the-return.md), [the lab](lab.md), [the fleet](fleet.md) and [its mass return](mass-return.md), [the outside check](outside-check.md), [one judge for both](one-judge.md), [real processes](real-process-tests.md), [power cuts](power-cuts.md), [the security review](security-review.md), [floods](floods.md), [the manual's caveats](caveats.md), [what the last fixes broke](last-fixes.md), [leads that nobody has followed](leads.md), [two liars](two-liars.md) |
 
 [`bugs/`](bugs) has a page for each fault that a check found: its symptom, its cause, what let it in, and the test that
