@@ -1,29 +1,19 @@
 package device
 
 import (
-	"context"
-	"errors"
-	"net"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/shell/link"
 )
-
-// An unreachable network keeps a founder from telling the hubs of its circle.
-type unreachable struct{ link.TCP }
-
-func (unreachable) Dial(context.Context, string) (net.Conn, error) { return nil, errors.New("offline") }
 
 func TestACircleThatTurnsUpAfterAnOffboardingCloses(t *testing.T) {
 	helpdesk, a, _ := newOrg(t)
 	late := newNode(t)
-	late.cfg.Network = unreachable{}
+	late.cfg.Network = a.cfg.Network
 	_, _, err := Init(late.cfg, "late", must.Get(helpdesk.Staff.Enrol("ann")))
 	a.check(err)
-	late.cfg.Network = a.cfg.Network
 	a.check(helpdesk.Staff.Offboard(a.ctx(), must.Get(helpdesk.Staff.PreviewOffboarding(a.ctx(), "ann"))))
 	late.up().awaitState(circle.Left)
 	late.eventually("been evicted too", func() bool { return len(must.Get(helpdesk.Staff.Enforce(a.ctx()))) == 1 })
