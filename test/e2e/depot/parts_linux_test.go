@@ -37,7 +37,8 @@ func awaitSize(t *testing.T, w *proctest.World, n *node, path string, size int) 
 func TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)
-	o := w.Org(1).WithoutStandbys() // What the hubs keep for a rescue would give the desktop the whole file.
+	o := w.Org(1)
+	o.Admin.Run("admin", "policy", "--standby", "on", "--standby-size", "3MB") // With more, the hubs would keep the whole file for a rescue.
 	o.Admin.Run("admin", "policy", "--depot-size", "3MB")
 	devices := o.Circle("ada", "laptop", "desktop")
 	laptop, desktop := devices[0], devices[1]
