@@ -54,7 +54,8 @@ func TestAStandbyThatIsLodgedAtAFoundingWaitsForItsCircleToStart(t *testing.T) {
 		l.laptop = must.Get(hubtest.Found("laptop", must.Get(o.Admin.Staff.Enrol("Ann"))))
 		o.Cut("laptop", o.Hubs[0].Host)
 		l.standby = must.Get(l.laptop.MakeStandby(t.Context(), o.Host("laptop")))
-		o.Pass(2 * time.Hour)
+		restart(o, o.Hubs[1]) // It then sweeps its pieces.
+		o.Pass(time.Minute)
 		l.expectHeld(2, 2)
 
 		o.Start(l.laptop)
