@@ -337,6 +337,9 @@ func (s *DepotSession) sealStock(w *stockWork, batch *stockBatch) {
 	if batch != nil {
 		l.Kept, l.Bytes, contents.Chunks = batch.kept, batch.cost, batch.chunks
 	} else if contents.Body == nil && len(l.Firm) == 0 && !l.Complete && l.Fetching == w.Fetching && (!l.End || !w.Open) {
+		if l.End && w.Complete { // It lacks no name, so no parcel's answer will end a pause.
+			r.inventories.refusal = nil
+		}
 		return
 	}
 	contents.Label, contents.Marks.Complete, contents.Marks.Fetching = l.Append(nil), l.Complete, l.Fetching

@@ -424,3 +424,30 @@ func TestARescueCountsAnUnsyncedFileBeforeItsContentComes(t *testing.T) {
 		t.Errorf("it has taken %+v", taken)
 	}
 }
+
+func TestAnInventoryGoesOnOnceAFullDiskHasRoom(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop, last := n[0], random(100)
+	w.work(laptop, func() { laptop.put("note", random(100)) })
+	restore := laptop.backUp()
+	laptop.ExpectDepot(true)
+	w.work(laptop, func() { laptop.put("note", random(5000)) })
+	restore()
+	full := laptop.fillable()
+	laptop.ExpectDepot(true)
+	*full = true
+	w.work(laptop)
+	if status := laptop.Status().Inventory; !errors.Is(status.Refusal, errNoRoom) {
+		t.Fatalf("with a full disk it says %+v", status)
+	}
+	*full = false
+	w.work(laptop, func() { w.run(2 * inventoryRetry) })
+	if status := laptop.Status().Inventory; status.Refusal != nil {
+		t.Errorf("with room again it says %+v", status)
+	}
+	w.visit(laptop, func() { laptop.put("last", last) })
+	w.lose(laptop)
+	m, _ := w.rescue()
+	w.work(m)
+	m.wantFile("last", last)
+}
