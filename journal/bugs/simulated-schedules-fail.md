@@ -43,6 +43,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8600050842, at 889d94c1 | A recovery is called incomplete | The check. A cache has no room for a replaced content that was deposited without its header, and says so. `checkIncomplete` knew only the current ones. |
 | 771057, `stocked`, at f4c9187e | An inventory is never up to date | [Fixed](inventory-pause-outlasts-a-full-disk.md). |
 | 9130000013, `mishap-three`, at f4c9187e | A save shows ahead of an earlier one | **Open.** A lone rescued machine stops believing a renamed file whose content no inventory kept, and writes its waiver 1.1 s later. Meanwhile the program's next save shows, and the check excuses that only after the waiver. With that one check silenced, the schedule passes. No fix was tried. |
+| 9130000106, `stocked`, at f4c9187e | It hangs | **Open**, in the simulator, by its stacks. A rescue's `AcceptFolder` waits for the store while the fake disk has suspended a commit, which cannot go on until that call returns. `process.take` does not claim the store. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 
