@@ -66,6 +66,13 @@ Twice TCP needs a library that handles a run of packets as one, or bulk on TCP w
 - **A workload whose load hit its own films.** The first `both-ways` overwrote and deleted the newest files, and so measured reads of 25 MB. It now only creates.
 - **Comparing in the lab on a busy machine.** `backlogs` looked three times worse after the first change, and the generator was three times as late.
 
+## The lane for passing on
+
+Notes were first passed on in the urgent lane, and the table above is of that. It made `TestSavePassesTheCopiesOfAnEarlierOne` fail about one run in eight: beside an earlier save's copies, the median to synced had risen from 38 ms to 42, and its limit is 44.
+Taking out the fresh fetches, the short pull, the larger frame or the dropped guess each left it at 41 or 42. With notes at the head of the bulk lane it is 38 again, in six runs of each, so that is the rule now.
+
+The urgent lane had also shifted a seed of `TestUndoBringsBackASideThatWasMadeSpare` onto an older fault, which 4 to 8 of its first 40 seeds meet with any of these builds. Its four seeds miss it again, and that mends nothing: it is a known issue.
+
 ## Left open
 
 - A cache is on no route. It hears of a save of over 16 KiB on the bulk lane, and so by the trickle while the author sends a film, unless it pulls first.

@@ -143,11 +143,3 @@ func (w Work) came() lane.Lane {
 	}
 	return lane.Bulk
 }
-
-// forwardLane is the lane on which fresh saves are passed on to the peer.
-func (p *Peer) forwardLane() lane.Lane {
-	if p.takesUrgent(usualChunk) {
-		return lane.Urgent
-	}
-	return lane.Bulk
-}
