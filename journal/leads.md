@@ -8,6 +8,8 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 - Nothing undoes a standby's eviction, though its ticket and inventories stay for 30 days. The simulator has no units, so rule 12 has only unit tests and the model.
 - After a `mv` of a listed file that is not here, `sync --wait deposited` on a rescued machine fails until a member is on. The `unsent` notice does not count a rewrite that is still open.
 - On busy links, the p90 of a refill's small saves rose from 1.0 to 1.3 s with the changes for them, and which one did it is not known.
+- The simulator can hang in a rescue (`stocked`, 9130000106). Its `checkLastRescue` checks nothing when a lost save differs.
+- `test/foldersim`'s scenes run on a few seeds each. With more, two of them meet faults that are among the known issues, so a change to the order of messages can fail them.
 - `Entrust` carries a circle's whole log in a hello of 64 KiB, which about 35 joins outgrow. That is by reading, and a `Plea` may make up for it.
 - Hubs with standbys have had no load test, nor a start with many inventories. A small run took 23% more CPU with them. A hub sends `Standbys` again though nothing has changed.
 - A save after an import takes about 48 ms or over 130, with or without a standby. A farther depot may be chosen.

@@ -74,5 +74,5 @@ A model that did not write them has read each. None changes what the ledger dema
 | `c6-zero-days` | That `--history-days 0 --history-size 1MB` frees a deleted file at once. History now has [a floor](history-floor.md). | `TestZeroDaysKeepsADayOfHistoryUnlessItIsPurged`, which wants the last day's versions, and the space back after a purge | yes |
 | `edit-misses-rename-over-a-file` | That a move over a file which its device has never read leaves no copy of it | `TestOpenFileFollowsARenameOverAnother`, which wants the same edit under the same name, and exactly that copy besides | yes |
 | `one-cut-reply-from-the-bucket-fails-a-read` | That a film takes over 250 requests, so that it can spoil the 251st. It now takes 18. | `TestOneBadReplyFromTheStoreFailsNoRead`, which spoils every second reply and wants every byte | yes |
-| The 6 s of `TestSilentPartition` | A speed, on the real clock. The rest of the test stays. | `TestAForkedCircleAgreesWithinSixSecondsOfAHeal`: the same story and limit, with whole devices on a fake clock | no |
-| The minute of `TestALaptopOnASlowLinkHearsOfAnEviction` | Likewise. It still gives up after two minutes. | `TestALaptopsPingsLeaveASlowLinkRoomForAnEviction`: the same link on a fake clock, five times, with a median of at most 45 s | no |
+| The 6 s of `TestSilentPartition` | A speed, on the real clock. The rest of the test stays. | `TestAForkedCircleAgreesWithinSixSecondsOfAHeal`: the same story and limit, with whole devices on a fake clock | yes |
+| The minute of `TestALaptopOnASlowLinkHearsOfAnEviction` | Likewise. It still gives up after two minutes. | `TestALaptopsPingsLeaveASlowLinkRoomForAnEviction`: the same link on a fake clock, five times, with a median of at most 45 s | yes |

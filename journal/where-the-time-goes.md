@@ -145,3 +145,21 @@ It then took 50 s to write that down: three copies of the log, one after another
 | An eviction waited for six syncs in turn. | The copies are written together, so it waits for two. |
 | Meanwhile the device dialled its depots some 25 times, to hear that its log was old. | It waits until the log is written. |
 | Snapshots of the index were 46% of the syncs after a small run's load. Each made five, of which one repeated the last. | Four. A device still writes three snapshots between its waking and its stop, which is the next thing to look at. |
+
+### The second run
+
+It was played at 12c25189, with those three changes, on another machine of the same size, with `--no-rescues` and `GOGC=80`. **It failed *agreed* in the same circles, and was worse throughout.** The other five checks passed.
+
+| | First | Second |
+|---|---|---|
+| Saves that were there, of a possible 94.2% | 94.1% | **91.3%** |
+| Save to deposited: half; 90%; 99% | 58 ms; 276 ms; 10 s | 89 ms; 9.8 s; 25 s, and 22 never |
+| A killed hub's device has another: half; last | 0.96 s; 1.4 | 1.1 s; 2.9 |
+| Eviction to seen by members in reach, p99 | 0.49 s | 6.6 s |
+| Setup; settling | 689 s; 494 s | 972 s; 638 s |
+| The load, in percent: computing; kernel; disk; host; idle | 38; 16; 4; 3; 39 | 42; 17; 8; 8; 24 |
+| Settling, the same | 51; 22; 23; 4; 0 | 49; 20; 26; 6; 0 |
+
+Two syncs in place of six were to take about 30 s off the minute. They took nothing off that can be seen here, so that was at most a part of the cause. In settling no core is idle, so a device also waits for a processor.
+The 713 misses came 310 to 330 s into the load, and 272 of them because the reader had no hub. The host took more, the collector ran more often and the build had changed, and one run cannot tell those apart.
+Setup was 38% idle, against 2%, which is not traced. The next step is to trace one device of circle 5 through its start, before anything else is changed.
