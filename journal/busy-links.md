@@ -71,6 +71,17 @@ Twice TCP needs a library that handles a run of packets as one, or bulk on TCP w
 Notes were first passed on in the urgent lane, and the table above is of that. It made `TestSavePassesTheCopiesOfAnEarlierOne` fail about one run in eight: beside an earlier save's copies, the median to synced had risen from 38 ms to 42, and its limit is 44.
 Taking out the fresh fetches, the short pull, the larger frame or the dropped guess each left it at 41 or 42. With notes at the head of the bulk lane it is 38 again, in six runs of each, so that is the rule now.
 
+**It costs much of the gain,** which the tests on the made-up clock did not show. These are three alternating runs of `both-ways`, alone on a quiet machine:
+
+| | Urgent lane, de3ec75c | Head of the bulk lane, f40b815c |
+|---|---|---|
+| Readable on all, worst, s | 2.0, 2.5, 2.1 | 4.4, 3.7, 4.3 |
+| Its p99, s | 0.72, 0.61, 0.64 | 2.4, 2.4, 2.8 |
+| Synced, p99, ms | 351, 280, 259 | 279, 261, 274 |
+
+Two seconds are worth more to a user than 4 ms, so the urgent lane should come back, without the delay to the receipt. The likely cause is that the first MiB of a large save is passed on as urgent too. That is untried.
+The urgent lane's worst of 0.7 to 0.9 s, at c2625e70, did not repeat here.
+
 The urgent lane had also shifted a seed of `TestUndoBringsBackASideThatWasMadeSpare` onto an older fault, which 4 to 8 of its first 40 seeds meet with any of these builds. Its four seeds miss it again, and that mends nothing: it is a known issue.
 
 ## Left open

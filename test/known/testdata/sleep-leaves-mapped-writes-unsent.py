@@ -8,7 +8,6 @@ With CONTROL=1 the program uses write."""
 
 # Needs luck.
 
-import os
 import signal
 import subprocess
 import sys
