@@ -8,6 +8,8 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 - Nothing undoes a standby's eviction, though its ticket and inventories stay for 30 days. The simulator has no units, so rule 12 has only unit tests and the model.
 - After a `mv` of a listed file that is not here, `sync --wait deposited` on a rescued machine fails until a member is on. The `unsent` notice does not count a rewrite that is still open.
 - On busy links, the p90 of a refill's small saves rose from 1.0 to 1.3 s with the changes for them, and which one did it is not known.
+- `TestDirectoriesKeepTheirTimesAcrossRuns` failed once on libfuse: after a kill, a new directory had lost the time that `touch` had set. It is not traced.
+- With every packet lost and the host busy, the guest once slept before its keys were erased, and then did not say what had not got out.
 - The simulator can hang in a rescue (`stocked`, 9130000106). Its `checkLastRescue` checks nothing when a lost save differs.
 - `test/foldersim`'s scenes run on a few seeds each. With more, two of them meet faults that are among the known issues, so a change to the order of messages can fail them.
 - `Entrust` carries a circle's whole log in a hello of 64 KiB, which about 35 joins outgrow. That is by reading, and a `Plea` may make up for it.

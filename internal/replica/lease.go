@@ -77,7 +77,10 @@ type batch struct {
 
 func (b batch) Put(id content.ChunkID, sealed []byte) error {
 	b.awaitRoomToWrite()
-	return b.chunks.Put(id, sealed)
+	if err := b.chunks.Put(id, sealed); err != nil || !b.r.cache.on() {
+		return err
+	}
+	return b.chunks.Flush() // The wait for room counts only what has been written.
 }
 
 func (b batch) Batch(fill func(content.Store) error) error { return fill(b) }

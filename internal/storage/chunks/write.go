@@ -70,6 +70,14 @@ func (b *Batch) Put(id content.ChunkID, sealed []byte) error {
 	return b.err
 }
 
+// Flush writes what has been put so far.
+func (b *Batch) Flush() error {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.close()
+	return b.err
+}
+
 // Finish writes what is left, and returns the chunks that were put.
 func (b *Batch) Finish() ([]uplink.Chunk, error) {
 	b.close()
