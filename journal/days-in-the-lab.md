@@ -2,7 +2,7 @@
 
 The lab timed only saves that had a member awake, and its devices were awake unless a script said otherwise. People use one machine at a
 time, so the figure that matters is whether a save is there at the next device. Format 2 of the workloads says where devices are and when they sleep.
-[The manual](../docs/lab.md#days) has the fields. This page has the choices, and the first figures.
+[The manual](../test/workloads/README.md#days) has the fields. This page has the choices, and the first figures.
 
 All runs were single ones, on 32 cores that other work kept at a load of 40 to 450. Shares were steady until the top of that range. Waits were not, so trust only their medians.
 

@@ -16,7 +16,7 @@ Not everything has been measured again since:
 
 Unless a section says otherwise, the machine is a 32-core AMD EPYC virtual machine with ext4 and nothing else running. Devices are separate
 processes on loopback with default settings, and share one disk. Every byte is checked. Syncthing is 1.30.0, or 2.0.15 for large files, tuned,
-with fsync on. [Benchmarks](../docs/benchmarks.md) describes each row and the floors.
+with fsync on. [Benchmarks](../docs/testing.md) describes each row and the floors.
 
 ```sh
 CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -43,7 +43,7 @@ The idle saves ran with `--scale 0.12`, which is 24 and 120 saves, and the rest 
 
 ## Networks
 
-These are [the `path-` rows](../docs/benchmarks.md#rows), on a link that acts on packets, with CUBIC as the kernel's congestion control.
+These are [the `path-` rows](../docs/testing.md#rows), on a link that acts on packets, with CUBIC as the kernel's congestion control.
 
     bin/lockbox-lab bench --lockbox bin/lockbox --syncthing SYNCTHING_1 path-save path-transfer path-crowd path-drop path-vanish path-heal path-relay
 
@@ -284,7 +284,7 @@ The three take turns, at a6cc68a. The machine's load was 100 to 360 on 32 cores,
 
 ## Workloads and the fleet
 
-These are runs of [the lab](../docs/lab.md) on AMD EPYC virtual machines, each with 8 cores and 32 GiB unless stated. Their speeds can differ by a
+These are runs of [the lab](../docs/testing.md) on AMD EPYC virtual machines, each with 8 cores and 32 GiB unless stated. Their speeds can differ by a
 factor of two. Their disks (ext4 without a journal) sync in under a millisecond, and traffic between them goes through tunnels that use their cores.
 
 ### An office day, and the same from home
@@ -355,7 +355,7 @@ What was scaled down or approximated:
 
 - Folders are the workload's: tens of small files, and 40 with 20,000. None has 30 GB.
 - A killed hub's port stays open, so to a device it looks frozen.
-- Devices share processes, so their kills and pauses are [imitated](../docs/lab.md#how-faults-are-made), as is the link.
+- Devices share processes, so their kills and pauses are [imitated](../docs/testing.md#how-faults-are-made), as is the link.
 - The machines' clocks differed by tens of milliseconds, which blurs *readable* and *seen*, but not *synced*.
 - The destroyed machine's last moments went unrecorded, and the files that it may have changed in them were not judged. Nor was one device that it was to evict.
 
@@ -380,7 +380,7 @@ busiest circles, each saving over 50 times a second through one 100 Mbit/s link.
 
 ### Many hubs
 
-[`lockbox-lab swarm`](../docs/lab.md#hubs-alone) runs real hubs and clients without files, on the same kind of machines as the fleet, at a round
+[`lockbox-lab swarm`](../docs/testing.md#across-machines) runs real hubs and clients without files, on the same kind of machines as the fleet, at a round
 trip of 30 ms. Each column is one run. The first (376d1ad) has a machine of 4 cores for each hub. The second (145800d) has four hubs on each machine of 8.
 
 ```sh

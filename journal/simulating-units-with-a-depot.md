@@ -20,7 +20,7 @@ Each step draws from its own stream, so `-without` can leave steps out until a f
 | Build | Schedules | Failed |
 |---|---|---|
 | 959ed9aa, with no excuses | 700 | 25 |
-| With the first fixes, and two [excuses](../docs/simulator.md) | 1,500 | 2 |
+| With the first fixes, and two [excuses](../docs/testing.md) | 1,500 | 2 |
 | With slow links, and a `put` before each eviction | 1,500 | 29 |
 | With the fix to `recover`, a third excuse, and the seal's gate | 5,000 from 100001 | 8 |
 

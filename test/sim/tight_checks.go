@@ -17,7 +17,19 @@ import (
 	"lockbox/internal/rules/parcel"
 )
 
-// This file has the checks of a depot that is short of room. Their numbers are those of docs/simulator.md.
+// This file has the checks of a depot that is short of room. A failure starts with its check's number.
+//
+//  1. The depot drops nothing that only one device has had, unless it yields.
+//  2. A small save is deposited, unless its author's own room is full.
+//  3. The devices reach one folder by turns.
+//  4. No sitting lacks a file that it has when the schedule is played again without the spare.
+//  5. After three months with no save, only notes and checkpoints are deposited.
+//  6. A file that a device says it has reads whole.
+//  7. No deletion shows while an earlier save of its program waits.
+//  8. A small save shows at every member's next sitting, unless it follows an edit whose base is elsewhere.
+//  9. A new file of up to a sixteenth of the quota is kept out only by files with one copy.
+//
+// The scene tight-rough has only 6, and 8 before its first fault. The scene tight-late lacks 4.
 
 // roomChecks is what they remember.
 type roomChecks struct {

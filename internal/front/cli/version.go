@@ -6,7 +6,7 @@ import (
 )
 
 // sourceRelease is the newest release in the changelog.
-const sourceRelease = "0.3.1"
+const sourceRelease = "0.4.0"
 
 // release is set by the linker in packaged builds.
 var release string
