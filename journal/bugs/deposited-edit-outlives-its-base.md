@@ -30,6 +30,6 @@ The holder also frees nothing while its keeper says that another is silent, sinc
 
 **Cost.** With neither all the keepers nor that member in reach, deleting a large shared file frees no room until `history --purge`. An edit in conflict is deposited whole.
 
-**Left.** A purge with the depot out of reach frees the base, as the user asks. By reading, the two may use different keepers, which have yet to pass on either parcel and do not yet call each other silent. The edit then counts until the deletion reaches its keeper, and goes whole from then. To close that, the holder's keeper would have to confirm that the others have the deletion, and then poll them. No frame does the first.
+**Left.** A purge with the depot out of reach frees the base, as the user asks. Keepers that have yet to pass on either parcel have [a fix of their own](base-freed-while-keepers-lag.md).
 
 **Tests.** `TestTheBaseOfADepositedEditOutlastsAFullDisk`, `TestAPurgeSparesTheBaseThatALabelNames`, `TestACacheKeepsTheBaseOfADepositedEdit`, `TestADeletionFreesItsRoomOnceItIsDeposited`, `TestAnEditWhoseBaseIsFreedOnTheWayGoesWhole`, `TestABaseThatLeftByTheDepotOutlastsARestart`, `TestAnEditThatIsSealedBeforeItsBaseIsFreedGoesAgainWhole`, `TestAnEditGoesWholeBesideADeletionThatWaits`, `TestTheBaseOfADepositedEditInAUnitOutlastsItsHistory`, `TestADeletionFreesNoBaseWhileAKeeperIsSilent`.
