@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	shelvesAtOnce = 8
+	shelvesAtOnce = 32
 	// shelfWait ends the wait for a hub whose disk is stuck.
 	shelfWait = time.Minute
 )
@@ -183,12 +183,18 @@ func (l *lodged) count(g *generation, held wire.Testimony) {
 func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[share.Home]*lodged {
 	found := map[share.Home]*lodged{}
 	question.Tickets = true
-	for key := range r.hubs {
-		page := callHub[wire.Shares](ctx, r, key, &question)
+	keys := slices.Collect(maps.Keys(r.hubs))
+	pages := make([]*wire.Shares, len(keys))
+	var asking sync.WaitGroup
+	for i, key := range keys {
+		asking.Go(func() { pages[i] = callHub[wire.Shares](ctx, r, key, &question) })
+	}
+	asking.Wait()
+	for i, page := range pages {
 		if page == nil {
 			continue
 		}
-		counted := map[share.Home]bool{}
+		key, counted := keys[i], map[share.Home]bool{}
 		for _, held := range page.Held {
 			t, err := held.Ticket.Open()
 			if err != nil {

@@ -34,3 +34,17 @@ func TestThreeHubsOfOneSiteHideNoCircle(t *testing.T) {
 		}
 	})
 }
+
+func TestAChangeOfHubsTakesFewRoundTrips(t *testing.T) {
+	hubtest.Run(t, 5, func(t *testing.T, o *hubtest.Org) {
+		const trip = 100 * time.Millisecond
+		for _, h := range o.Hubs {
+			o.Distance("admin", h.Host, trip)
+		}
+		began := time.Now()
+		o.Check(o.Admin.Operator.SetSite(t.Context(), o.Hubs[0].Addr, "eu"))
+		if trips := int(time.Since(began) / trip); trips > 60 {
+			t.Errorf("it took %d", trips)
+		}
+	})
+}
