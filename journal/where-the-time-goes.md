@@ -163,3 +163,8 @@ It was played at 12c25189, with those three changes, on another machine of the s
 Two syncs in place of six were to take about 30 s off the minute. They took nothing off that can be seen here, so that was at most a part of the cause. In settling no core is idle, so a device also waits for a processor.
 The 713 misses came 310 to 330 s into the load, and 272 of them because the reader had no hub. The host took more, the collector ran more often and the build had changed, and one run cannot tell those apart.
 Setup was 38% idle, against 2%, which is not traced. The next step is to trace one device of circle 5 through its start, before anything else is changed.
+
+### The third run
+
+A dormant device waited for twelve syncs in turn before it held an eviction, and a slow disk got snapshots without a break. Both are [changed](bugs/a-slow-disk-delays-an-eviction.md).
+Does a tenth now pass on one machine, and if not, how long is each sync of such a device? Only a machine of its own has the one disk that 38,000 devices share, so that is what this asks for.

@@ -33,6 +33,18 @@ func (r *Replica) AwaitLog(ctx context.Context) {
 	}
 }
 
+// writingLog reports whether a change of the log is waiting for the disk.
+func (r *Replica) writingLog() bool {
+	if written := r.logWritten.Load(); written != nil {
+		select {
+		case <-*written:
+		default:
+			return true
+		}
+	}
+	return false
+}
+
 // Admit is Merge for a join that this device has just sponsored.
 func (r *Replica) Admit(records [][]byte) error {
 	r.mu.Do(func() { r.peers.admitting++ })

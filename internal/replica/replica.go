@@ -228,6 +228,7 @@ func Open(cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
+	began := cfg.Now()
 	st, err := store.Open(store.Config{
 		Disk: cfg.Disk, Home: cfg.Home, Tenure: cfg.Tenure, Rand: cfg.Rand, Copied: root.OriginOf(cfg.Disk, cfg.Tenure).Copy,
 		PackFull: r.committer.wakeBulk, SaveDue: func() { cfg.Wake(Snapshot) },
@@ -239,6 +240,7 @@ func Open(cfg Config) (*Replica, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	log, err := sidecar.RecoverLog(cfg.Disk, cfg.Tenure, cfg.Circle, &r.store.Reserve, cfg.Verified)
+	r.index.rest(began)
 	if err == nil {
 		err = r.openRecord()
 	}

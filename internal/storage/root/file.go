@@ -31,6 +31,8 @@ type File struct {
 	last []byte
 	// original says that the home's copy is the very file that was written, and copied that it has the last record.
 	original, copied bool
+	// unnamed is set while the file's name may not be durable. The store has seen to one that an earlier run made.
+	unnamed bool
 	// alarms names those that the disk may have.
 	alarms []string
 
@@ -168,7 +170,11 @@ func (f *File) Write(encoded []byte) error {
 	}
 	if err != nil {
 		return err
-	} else if f.last == nil {
+	} else if f.unnamed {
+		err = f.home.SyncDir(store.IndexDir(f.tenure))
+		f.unnamed = err != nil
+	}
+	if err == nil && f.last == nil {
 		err = removeSideFiles(f.home, store.IndexDir(f.tenure))
 	}
 	f.serial, f.next, f.last, f.copied = f.serial+1, 1-f.next, encoded, false
@@ -183,6 +189,7 @@ func (f *File) writeSlot(data []byte) (err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		if file, err = f.home.Create(f.name()); err == nil {
 			file.KeepInPlace()
+			f.unnamed = true
 		}
 	}
 	if err != nil {

@@ -75,11 +75,8 @@ func (r *Record) readSideSet(home disk.FS, dir, name string) error {
 	return err
 }
 
-// removeSideFiles first makes the record's name durable. A file that a power cut brings back is never read.
+// removeSideFiles is called once the record's name is durable. A file that a power cut brings back is never read.
 func removeSideFiles(home disk.FS, dir string) error {
-	if err := home.SyncDir(dir); err != nil {
-		return err
-	}
 	names, err := home.List(dir)
 	flags, sets := new(Record).sideFlags(), new(Record).sideSets()
 	for _, name := range names {

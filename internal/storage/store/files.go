@@ -54,13 +54,10 @@ type file struct {
 	sound int64
 }
 
-// open lists the series, and deletes what an interrupted WriteFile left.
+// open lists the series, and deletes what an interrupted WriteFile left. The caller syncs the directory.
 func (s *series) open(fsys disk.FS, dir, suffix string) error {
 	s.fs, s.dir, s.suffix, s.files = fsys, dir, suffix, map[uint32]*file{}
 	s.released.L = &s.mu
-	if err := fsys.Mkdir(dir); err != nil {
-		return err
-	}
 	names, err := fsys.List(dir)
 	if err != nil {
 		return err
@@ -82,7 +79,7 @@ func (s *series) open(fsys disk.FS, dir, suffix string) error {
 			}
 		}
 	}
-	return fsys.SyncDir(dir)
+	return nil
 }
 
 func (s *series) name(num uint32, suffix string) string {

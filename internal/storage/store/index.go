@@ -28,11 +28,8 @@ type Index struct {
 	tail   tail
 }
 
-func (x *Index) open(dir string) error {
+func (x *Index) open() error {
 	x.tail.series = &x.series
-	if err := x.series.open(x.store.fs, dir, segmentSuffix); err != nil {
-		return err
-	}
 	const together = 16 // A million files have a thousand segments, and a slow disk takes long over each.
 	for files := range slices.Chunk(x.series.sorted(), together) {
 		if err := x.series.adopt(true, x.store.unclean, files...); err != nil {

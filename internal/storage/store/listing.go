@@ -110,9 +110,6 @@ func (c *Chunks) open(rand io.Reader, copied bool) error {
 	for i := range c.tails {
 		c.tails[i].series, c.tails[i].bulk = &c.series, i > 0
 	}
-	if err := c.series.open(c.store.fs, chunkDir, packSuffix); err != nil {
-		return err
-	}
 	for _, f := range c.series.sorted() {
 		if err := c.series.adopt(false, false, f); err != nil {
 			return err

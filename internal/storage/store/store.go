@@ -68,6 +68,18 @@ func IndexDirs(fsys disk.FS) ([]string, error) {
 // Prepare makes the directories of a tenure, if they are missing. From then on a
 // program that knows only an earlier format refuses the store.
 func Prepare(fsys disk.FS, tenure [8]byte) error {
+	if err := makeDirs(fsys, tenure); err != nil {
+		return err
+	}
+	return syncDirs(fsys, tenure)
+}
+
+// syncDirs waits for the disk only once, since a device hears of no eviction until it has started.
+func syncDirs(fsys disk.FS, tenure [8]byte) error {
+	return fsys.SyncDir(root, ".", chunkDir, IndexDir(tenure))
+}
+
+func makeDirs(fsys disk.FS, tenure [8]byte) error {
 	if _, err := IndexDirs(fsys); err != nil {
 		return err
 	}
@@ -83,7 +95,7 @@ func Prepare(fsys disk.FS, tenure [8]byte) error {
 			return err
 		}
 	}
-	return errors.Join(disk.Remove(fsys, oldFormatName), fsys.SyncDir("."))
+	return disk.Discard(fsys, oldFormatName)
 }
 
 // Touch durably makes an empty file.
@@ -117,14 +129,18 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{fs: fsys, home: cmp.Or(cfg.Home, fsys)}
 	s.Chunks.store, s.Chunks.finished, s.Chunks.due, s.Index.store = s, cfg.PackFull, cfg.SaveDue, s
 	s.Chunks.packSize = packSize(fsys)
-	err := Prepare(fsys, tenure)
+	err := makeDirs(fsys, tenure)
 	if err == nil {
 		err = fsys.Remove(closedName)
 		if s.unclean = errors.Is(err, fs.ErrNotExist); s.unclean {
 			err = nil
-		} else if err == nil {
-			err = fsys.SyncDir(root)
 		}
+	}
+	if err == nil {
+		err = errors.Join(s.Chunks.series.open(fsys, chunkDir, packSuffix), s.Index.series.open(fsys, IndexDir(tenure), segmentSuffix))
+	}
+	if err == nil {
+		err = syncDirs(fsys, tenure)
 	}
 	if err == nil {
 		err = s.Reserve.open(fsys)
@@ -133,7 +149,7 @@ func Open(cfg Config) (*Store, error) {
 		err = s.Chunks.open(cfg.Rand, cfg.Copied)
 	}
 	if err == nil {
-		err = s.Index.open(IndexDir(tenure))
+		err = s.Index.open()
 	}
 	if err != nil {
 		s.Close()
