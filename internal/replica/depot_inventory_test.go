@@ -451,3 +451,85 @@ func TestAnInventoryGoesOnOnceAFullDiskHasRoom(t *testing.T) {
 	w.work(m)
 	m.wantFile("last", last)
 }
+
+// invite has a device join, and everyone who is not lost hear of that.
+func (w *guarded) invite(sponsor *node) *node {
+	n := w.newcomer(sponsor, 0)
+	w.tell(sponsor.Log())
+	return n
+}
+
+func TestANewcomerDoubtsWhatARescuedSponsorOnlyLists(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop, desktop, deck, film, note := n[0], n[1], random(200_000), random(200_000), random(100)
+	w.depot.SetInventories(100_000)
+	w.depot.SetQuota(100_000)
+	w.together(laptop, desktop, func() { laptop.put("deck", []byte("draft")); laptop.put("note", note) })
+	w.work(laptop)
+	w.together(laptop, desktop, func() { laptop.put("deck", deck); laptop.put("film", film) })
+	w.work(laptop)
+	w.lose(laptop)
+	m, _ := w.rescue()
+	w.work(m)
+	phone := w.invite(m)
+	w.together(m, phone, func() { w.run(30 * time.Second) })
+	for range 2 {
+		phone.wantFile("note", note)
+		phone.wantAbsent("deck", ErrCatchingUp)
+		phone.wantAbsent("film", ErrCatchingUp)
+		if err := phone.Stalled(); !errors.Is(err, ErrCatchingUp) {
+			t.Errorf("a sync would end with %v", err)
+		}
+		phone.reboot()
+		w.work(phone)
+	}
+	w.depot.SetQuota(1 << 30)
+	for range 3 {
+		w.work(desktop)
+		w.work(phone)
+	}
+	phone.wantFiles(map[string][]byte{"deck": deck, "film": film, "note": note})
+	if err := phone.Stalled(); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewcomerWaitsWhileARescuedSponsorFetches(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop, film := n[0], random(5<<20)
+	w.work(laptop, func() { laptop.put("film", film) })
+	w.lose(laptop)
+	m, _ := w.rescue()
+	phone := w.invite(m)
+	w.connect(m, phone)
+	w.run(time.Minute)
+	if m.Status().Inventory.Fetching == 0 {
+		t.Fatal("the film has come with the names")
+	}
+	phone.wantAbsent("film", ErrCatchingUp)
+	w.work(m)
+	phone.wantFile("film", film)
+}
+
+func TestALoneMachineWaivesALostSaveAsItTakesItBack(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "server")
+	laptop := n[0]
+	laptop.inOrder = true
+	laptop.put("film", random(200_000))
+	laptop.put("note", random(100))
+	w.depot.SetInventories(100_000)
+	w.depot.SetQuota(100_000)
+	w.together(laptop, n[1], func() {})
+	w.work(laptop)
+	w.lose(n...)
+	m, _ := w.rescue()
+	defer w.dial(m).hangUp()
+	for range 300 {
+		if w.run(100 * time.Millisecond); !m.archive.firm.Waived().Includes(m.catchUp.lost()) {
+			t.Fatal("the note shows, and the film before it is still awaited")
+		}
+	}
+	if lost := m.Status().Lost; lost != 1 {
+		t.Errorf("its user is told of %d", lost)
+	}
+}

@@ -58,7 +58,7 @@ func (m *Machine) reviewClaim(h *Holdings, s *Scene) bool {
 
 func (m *Machine) nextClaim(h *Holdings, s *Scene) Claim {
 	busy := s.Pulling && m.Partial && !m.Claim.Sound
-	if busy || m.Behind() || s.ExpectsHeaders() || len(m.owed)+len(h.Stranded) > 0 {
+	if busy || s.Restocking || m.Behind() || s.ExpectsHeaders() || len(m.owed)+len(h.Stranded) > 0 {
 		return Claim{}
 	}
 	awaits := h.Skipped.Union(h.Missing.Intersect(h.Tree.Shown))

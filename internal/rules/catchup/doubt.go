@@ -133,7 +133,7 @@ func (m *Machine) wanted(h *Holdings) causal.Set {
 func (m *Machine) moreToShow(h *Holdings, everyone bool) bool {
 	wanted := m.wanted(h)
 	synced := h.Tree.Waiting.Intersect(h.Firm.KnownSynced()).Minus(h.Firm.Empty())
-	elsewhere := !everyone && (len(synced) > 0 || m.blind && len(wanted.Minus(h.Firm.Waived())) > 0)
+	elsewhere := !everyone && (len(synced) > 0 || m.blind && len(wanted.Minus(h.Firm.Waived())) > 0 || len(m.unmarked(h)) > 0)
 	return h.Advancing() || h.Staging || elsewhere || !h.unheld(wanted).Includes(wanted)
 }
 
@@ -155,6 +155,8 @@ func (m *Machine) misleads(h *Holdings) bool {
 func (m *Machine) Stalled(h *Holdings) bool {
 	if len(m.unsure) > 0 {
 		if wanted := m.wanted(h); len(wanted) > 0 && len(wanted.Intersect(h.coming())) == 0 {
+			return true
+		} else if len(m.unmarked(h).Minus(h.Fetching())) > 0 {
 			return true
 		}
 	}

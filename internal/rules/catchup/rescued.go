@@ -1,6 +1,11 @@
 package catchup
 
-import "slices"
+import (
+	"slices"
+
+	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
+)
 
 // A device that a member has invited is filled once every member has answered, even if none is left. One that a
 // standby has admitted may never have met a device with the folder, and would then take it to be empty.
@@ -22,4 +27,15 @@ func (m *Machine) AcceptFolder(h *Holdings) Due {
 	}
 	m.Filled, m.owed = true, h.Log.Frontier.Dots()
 	return Wake | Record
+}
+
+// unmarked returns the unsure saves that no known member has, if another device has come in by a rescue. That one
+// passes on no mark that it has from an inventory, so any of them may have been synced.
+func (m *Machine) unmarked(h *Holdings) causal.Set {
+	saves := m.unsure.Intersect(h.Tree.Waiting).Minus(h.Firm.Empty()).Minus(h.Firm.Waived()).Minus(h.Firm.Spared())
+	rescued := func(d circle.Device) bool { return d.ID != h.Copies.Self && h.Members.Rescued(d.ID) }
+	if len(saves) == 0 || !slices.ContainsFunc(h.Members.Machines(), rescued) {
+		return nil
+	}
+	return h.unheld(saves.Minus(h.Undurable()))
 }

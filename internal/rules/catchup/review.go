@@ -21,6 +21,8 @@ type Scene struct {
 	Checking bool
 	// Full says that the disk has no room for what comes.
 	Full bool
+	// Restocking says that it lists some files on an inventory's word alone, and is still fetching them.
+	Restocking bool
 	// Depot says that one has brought what it had, and can carry a question.
 	Depot bool
 	Waits
