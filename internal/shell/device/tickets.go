@@ -24,7 +24,7 @@ func (d *Device) keepTickets(ctx context.Context, hub *client.Client, told <-cha
 			return
 		}
 		m, member := hub.Standbys(), d.keys.Load().Sign
-		if member == nil { // The device has left.
+		if m == nil || member == nil { // It has since moved to an older hub, or has left.
 			continue
 		}
 		err := hubs.KeepTickets(ctx, d.home.Disk, member, d.Log(), m)

@@ -91,3 +91,17 @@ func TestAKeeperOf031TakesNoStandbyAndStillPassesLogs(t *testing.T) {
 	c.says(desktop.Cat("notes"), "from the hotel")
 	c.refuses(c.try(c.machine("late"), unasked), 1, "0.3.1")
 }
+
+func TestARunningDevicePromisesNoRescueOnceTheHubsArePutBack(t *testing.T) {
+	release := release031(t)
+	c := newCompany(t, 3, "laptop")
+	laptop := c.devices[0]
+	for _, hub := range c.Hubs {
+		restartAs(release, hub)
+	}
+	laptop.Await("says that a rescue would not work", func(s api.Status) bool { return !s.Rescue.Works })
+	for _, hub := range c.Hubs {
+		restartAs(c.Binary, hub)
+	}
+	ready(laptop)
+}
