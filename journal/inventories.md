@@ -32,7 +32,10 @@ The scenes `mishap-one`, `-two` and `-three` have a user work for weeks, with re
 They check the journal's invariants 1, 2 and 4 to 10, with every check of an ordinary schedule. `stocked` adds inventories and rescues to the random script, with all of its faults.
 Each scene ends with one more rescue, with every device off, which must list exactly the members' folder.
 
-Invariant 3 and rule 12 are in unit tests and the model only: the simulator has no units, and its additions seldom take two parcels.
+If the machine and the members differ over a lost save, that check still compares every file that the save does not touch, and opens all that is kept.
+
+`mishap-cut` checks invariant 3. A lone device makes additions of several parcels, and a rescue is tried with a time inside each. It must admit all that it takes, and end with headers that the device once had.
+It fails if the taker counts a part of an addition. Rule 12 is in unit tests and the model only, since the simulator has no units.
 
 | Found by the simulator, or in reading its failures | Now |
 |---|---|

@@ -42,8 +42,9 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8600058693, at 6faf30e4; 8600066128, at bded62e2; 8600069694, at 5cf5f5f7; 8600072665 and 8600073677, at dafb59d9 | The same | The check, since it rehearses such verdicts. In each a stolen member claims a file that it lacks, which passes for synced, as the threat model allows. It has the file's new directory and does not claim that, so the save is deposited and not synced. Only claimed bytes were excused. Headers now are too, if the verdict names no holder but liars. The depot's rooms, marks and parts play no part. |
 | 8600050842, at 889d94c1 | A recovery is called incomplete | The check. A cache has no room for a replaced content that was deposited without its header, and says so. `checkIncomplete` knew only the current ones. |
 | 771057, `stocked`, at f4c9187e | An inventory is never up to date | [Fixed](inventory-pause-outlasts-a-full-disk.md). |
-| 9130000013, `mishap-three`, at f4c9187e | A save shows ahead of an earlier one | **Open.** A lone rescued machine stops believing a renamed file whose content no inventory kept, and writes its waiver 1.1 s later. Meanwhile the program's next save shows, and the check excuses that only after the waiver. With that one check silenced, the schedule passes. No fix was tried. |
-| 9130000106, `stocked`, at f4c9187e | It hangs | **Open**, in the simulator, by its stacks. A rescue's `AcceptFolder` waits for the store while the fake disk has suspended a commit, which cannot go on until that call returns. `process.take` does not claim the store. |
+| 9130000013, `mishap-three`, at f4c9187e | A save shows ahead of an earlier one | [Fixed](lone-machine-waives-too-late.md). |
+| 9130000106, `stocked`, at f4c9187e | It hangs | The simulator. A run was killed in a commit's fsync, and the device's next run finished the rescue inside that fsync. The old run's call was then resumed, and waited for the commit below it on the same thread. `block` now remembers that its call is a rescue. |
+| 9200000913, `stocked`, at 10ed7979 | A last rescue lacks a conflict copy that the members have | **Open**, and no loss. A device that joined again brought a version back, and that carrier was waived. The original then showed, and its chore found no carrier to strike. The carrier's bytes turned up 3 s later, and an edit of the original then left it as a spare copy. The rescued machine has the carrier in its history, under a strike of its own, as the chore intends. The seed has shifted. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 

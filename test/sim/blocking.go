@@ -27,8 +27,9 @@ func (p *process) block(limit time.Duration, call func(context.Context) error, t
 		}})
 	})
 	var step func()
+	takes := p.taking != nil // The device's next run may finish that while this one is still in an fsync.
 	step = func() {
-		if p.taking != nil && p.held&(claimStore|claimLog) != 0 { // It may end with a commit.
+		if (takes || p.taking != nil) && p.held&(claimStore|claimLog) != 0 { // It may end with a commit.
 			w.after(10*time.Millisecond, step)
 			return
 		} else if !p.alive() || w.now >= deadline {

@@ -34,7 +34,8 @@ type depots struct {
 	// inventories is the quota for those.
 	inventories int64
 	// kept has what an inventory keeps as of each of its parcels.
-	kept map[parcel.ID]causal.Set
+	kept      map[parcel.ID]causal.Set
+	additions []addition
 }
 
 // A keeper is one hub's depot.

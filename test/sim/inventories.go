@@ -2,13 +2,16 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/org"
@@ -91,6 +94,33 @@ func playMishap(s stage) {
 		m.checkNothingHidden()
 	}
 	w.checkLastRescue()
+}
+
+// playCuts has a lone device make additions that take several parcels. Rescues are then given times that fall among those.
+func playCuts(s stage) {
+	w, d := s.w, s.w.devices[0]
+	m := &mishap{world: w, lost: map[circle.DeviceID]time.Time{}}
+	w.beginShifts()
+	w.climate.retention = pick(w, []folder.Retention{{}, w.climate.retention})
+	for round := range 2 {
+		m.awaken(d)
+		w.onWriter(func(p *process) {
+			for i := range deposit.MaxVersions + 1 + w.rng.IntN(20) {
+				p.put(lane.Bulk, fmt.Sprint(secret, round, "/", secret, i%4), nil)
+			}
+		})
+		m.work(6)
+		m.run(inventory.Delay + shiftTime)
+		m.endShift(d)
+		m.wait(9)
+	}
+	for i, a := range w.depots.additions {
+		if !a.ends && i+1 < len(w.depots.additions) && w.failure == nil {
+			w.counts["cut inside an addition"]++
+			w.checkCut(d, w.depots.additions[i+1].at) // That leaves only once the depot has this one.
+		}
+	}
+	w.checkCut(d, w.now)
 }
 
 func (m *mishap) atHand() []*device {

@@ -59,6 +59,7 @@ func (v *visit) checkAddition(s *parcel.Sealed) {
 	} else if w.rehearsal {
 		return
 	}
+	w.depots.additions = append(w.depots.additions, addition{w.now, replica.Frontier(v.replica), label.End})
 	kept := label.Kept
 	for _, base := range must.Get(parcel.Parse(s.Data)).Bases {
 		kept = kept.Union(w.depots.kept[base])
@@ -222,23 +223,13 @@ func (w *world) checkLastRescue() {
 	if w.failure != nil {
 		return
 	}
-	seed := bytes.Repeat([]byte{200}, 32)
 	r := w.rehearse(nil)
 	defer r.dismiss()
-	d := r.addDevice()
-	d.key, d.kems = ed25519.NewKeyFromSeed(seed), []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().NewPrivateKey(seed))}
-	r.setHubLog(w.joinedBy(w.standbys[i], w.hub.log, d))
-	must.Get(0, replica.Join(d.disk.Mount(), d.tenure, r.hub.log))
-	r.run(time.Second)
-	d.taking = &taking{by: w.standbys[i]}
-	r.start(d)
-	r.run(shiftTime)
 	w.counts["last rescue"]++
-	if r.failure != nil {
-		w.fail(r.failure.Check, "in a last rescue, %s", r.failure.Detail)
+	d := w.rehearseRescue(r, &taking{by: w.standbys[i]})
+	if d == nil {
 		return
 	}
-	w.tracef("the rescued machine is %s", replica.Describe(d.proc.replica))
 	ours, want := d.listing(), w.anchor.listing()
 	var waiting, given causal.Set
 	must.Get(0, w.anchor.proc.replica.View(func(t *folder.Tree) { waiting = slices.Clone(t.Waiting) }))
@@ -246,15 +237,81 @@ func (w *world) checkLastRescue() {
 		// An inventory may still keep or mark what the members have lost, and its mark does not undo a waiver.
 		given = waiting.Minus(t.Waiting).Union(t.Waiting.Minus(waiting).Intersect(w.watch.twin.waived()))
 	}))
+	same := slices.EqualFunc(ours, want, sameEntry)
 	if len(given) > 0 {
 		w.counts["last rescue differs by a lost save"]++
-		return
-	} else if !slices.EqualFunc(ours, want, sameEntry) {
+		same = slices.Equal(w.watch.twin.untouched(ours, given), w.watch.twin.untouched(want, given))
+	}
+	if !same {
 		w.fail(Same, "a last rescue (%+v) shows %v, and the members %v", d.taken, names(ours), names(want))
 	}
 	for _, e := range kept {
 		if d.proc.lacks(e.Content) {
 			w.fail(Kept, "a last rescue cannot open %s (%v), which is called kept", e.Path, e.Dot)
 		}
+	}
+}
+
+// untouched returns the current versions of the files that some others neither change nor replace. Their names are left out, since those may contest them.
+func (t twin) untouched(entries []folder.Entry, by causal.Set) (dots causal.Set) {
+	touched := map[folder.FileID]bool{}
+	for d := range by.All() {
+		touched[t[d].file] = true
+		for old := range t.under(d).All() {
+			touched[t[old].file] = true
+		}
+	}
+	for _, e := range files(entries) {
+		if !touched[e.File] {
+			dots.Add(e.Dot)
+		}
+	}
+	return dots
+}
+
+// rehearseRescue returns a machine that has been rescued in r, with every device off, or nil after a failure.
+func (w *world) rehearseRescue(r *world, x *taking) *device {
+	seed := bytes.Repeat([]byte{200}, 32)
+	d := r.addDevice()
+	d.key, d.kems = ed25519.NewKeyFromSeed(seed), []hpke.PrivateKey{must.Get(hpke.MLKEM768X25519().NewPrivateKey(seed))}
+	r.setHubLog(w.joinedBy(x.by, w.hub.log, d))
+	must.Get(0, replica.Join(d.disk.Mount(), d.tenure, r.hub.log))
+	r.run(time.Second)
+	d.taking = x
+	r.start(d)
+	if r.run(shiftTime); r.failure != nil {
+		w.fail(r.failure.Check, "in a last rescue, %s", r.failure.Detail)
+		return nil
+	}
+	w.tracef("the rescued machine is %s", replica.Describe(d.proc.replica))
+	return d
+}
+
+// An addition is a parcel of an inventory as it left. headers has all that its device had, whatever the parcel says.
+type addition struct {
+	at      time.Duration
+	headers causal.Set
+	ends    bool
+}
+
+// checkCut requires that a lone device's inventory, taken up to any time, is admitted whole, and gives headers that the device had at some moment.
+func (w *world) checkCut(author *device, at time.Duration) {
+	r := w.rehearse(nil)
+	defer r.dismiss()
+	d := w.rehearseRescue(r, &taking{w.standbys[0], map[circle.DeviceID]time.Time{author.id(): genesis.Add(at)}})
+	if d == nil {
+		return
+	}
+	var got causal.Set
+	for dot := range replica.Frontier(d.proc.replica).All() {
+		if _, theirs := w.watch.twin[dot]; theirs {
+			got.Add(dot)
+		}
+	}
+	had := func(a addition) bool { return a.at < at && slices.Equal(a.headers, got) }
+	if w.counts["check of a cut"]++; d.taken.Damaged || len(got) > 0 && !slices.ContainsFunc(w.depots.additions, had) {
+		w.fail(Honest, "a rescue up to %v (%+v) has the headers %v, which %v never had", at, d.taken, got, author)
+	} else if d.taken.Inventories > 0 {
+		w.counts["cut that gives a folder"]++
 	}
 }

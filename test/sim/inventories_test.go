@@ -14,3 +14,18 @@ func TestMishapsGetIntoTrouble(t *testing.T) {
 func TestAKeeperThatLosesManyInventoriesTakesAnother(t *testing.T) {
 	sweep(t, Sweep{Scene: "stocked", First: 1116, Seeds: 1})
 }
+
+func TestRescuesAreCutInsideAdditions(t *testing.T) {
+	report := sweep(t, Sweep{Scene: "mishap-cut", First: 101, Seeds: 2})
+	if report.Counts["cut inside an addition"] == 0 || report.Counts["cut that gives a folder"] == 0 {
+		t.Errorf("the schedules have only %v", report.Counts)
+	}
+}
+
+func TestAKilledRunsRescueWaitsForItsCommit(t *testing.T) {
+	sweep(t, Sweep{Scene: "stocked", First: 9130000106, Seeds: 1})
+}
+
+func TestALoneMachineGivesUpALostSaveBeforeItShowsTheNext(t *testing.T) {
+	sweep(t, Sweep{Scene: "mishap-three", First: 9130000013, Seeds: 1})
+}
