@@ -44,9 +44,17 @@ func (h Hubs) Deposit(ctx context.Context, d Depositor, want func(org.Key) bool)
 	wanted := slices.DeleteFunc(slices.Clone(kept), func(hub org.Hub) bool { return !want(hub.Key) })
 	failed, err := h.tell(ctx, d.Key, wanted, func(hub org.Hub) wire.Message {
 		deposit := d.Share.Deposit(list, d.Ticket, h.Home, hub.Key)
-		return &wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records, Copy: d.Copy, FirstOfCopy: d.Copy && d.TakingUp}
+		return fit(&wire.Entrust{Hubs: list.Marshal(), Home: h.Home, Spell: d.Spell, Deposit: &deposit, Seal: d.Seal, Records: d.Records, Copy: d.Copy, FirstOfCopy: d.Copy && d.TakingUp})
 	})
 	return len(kept)-len(failed) >= share.Needed(list), err
+}
+
+// fit leaves out the oldest records of a log that outgrows a hello. The hubs have those from its members' sessions.
+func fit(m *wire.Entrust) *wire.Entrust {
+	for len(m.Records) > 0 && len(wire.Encode(0, m)) > wire.MaxHello {
+		m.Records = m.Records[(len(m.Records)+1)/2:]
+	}
+	return m
 }
 
 // Reserve gives the keepers their pieces before the device is a member. It may have a sponsor's pass, or
@@ -78,7 +86,7 @@ func (h Hubs) Reserve(ctx context.Context, d Depositor, pass share.Signed[share.
 func (h Hubs) Withdraw(ctx context.Context, d Depositor) error {
 	list := h.List()
 	_, err := h.tell(ctx, d.Key, keepers.Of(list, h.Home.Circle), func(org.Hub) wire.Message {
-		return &wire.Entrust{Hubs: wire.ListDigest(list), Home: h.Home, Spell: d.Spell, Seal: d.Seal, Records: d.Records}
+		return fit(&wire.Entrust{Hubs: wire.ListDigest(list), Home: h.Home, Spell: d.Spell, Seal: d.Seal, Records: d.Records})
 	})
 	return err
 }
