@@ -116,7 +116,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 	id := t.device.ID.String()
 	if t.device.Standby { // as in a request for a second admin
 		p.Target = Device{User: t.User(), Circle: t.Log.ID().String(), ID: id, Name: t.device.Name, State: t.device.State.String()}
-		p.Consequences = []string{StandbyLoss}
+		p.Consequences, p.Warnings, p.Grave = []string{StandbyLoss}, t.standbyLosses(), t.standbyLosses()
 		return p
 	}
 	for _, d := range t.devices() {

@@ -7,15 +7,25 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/rules/stakes"
 	"lockbox/internal/rules/standby"
 )
 
 // StandbyLoss is what follows from evicting a user's standbys.
 const StandbyLoss = "They cannot be rescued until one of their devices makes another. If they have no device left, their circle ends, and all that the hubs keep for it is lost."
+
+// ErrLastStandby refuses an eviction that would lose a user's files, until the admin has said to give those up.
+var ErrLastStandby = errors.New("nothing was signed")
+
+// standbyLosses says what would be lost with all the standbys of a circle.
+func (v *view) standbyLosses() []string {
+	return stakes.Eviction{Standby: len(v.Log.Serving()) > 0, Staying: len(v.Log.Members())}.Losses()
+}
 
 var errStandby = errors.New("that is the circle's standby, and no device: only `lockbox admin evict USER --standby` evicts it")
 
@@ -43,7 +53,7 @@ func (t target) suspects(since time.Time) (going, spared []circle.Device) {
 }
 
 const sparedStandby = "The standby was made since that time, but is NOT evicted: no device is left, and all that the hubs keep for its owner would go with it. " +
-	"Have them run `lockbox rescue` at once. If a thief may have made it and that cannot wait, `lockbox admin evict USER --standby` ends the circle."
+	"Have them run `lockbox rescue` at once. If a thief may have made it and that cannot wait, `lockbox admin evict USER --standby --forgo` ends the circle, and loses those files."
 
 func (t target) admittedSince(since time.Time) []circle.Device {
 	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{t.device.ID: since}}
@@ -121,8 +131,8 @@ func (ev *Evictor) EvictSuspects(ctx context.Context, p *Preview) ([]Eviction, e
 	return ev.evictTogether(ctx, targets)
 }
 
-// EvictStandbys evicts those of a user's live standbys that have some ids.
-func (ev *Evictor) EvictStandbys(ctx context.Context, user string, ids []string) ([]Eviction, error) {
+// EvictStandbys evicts those of a user's live standbys that have some ids. Without forgo, it refuses if that would lose files.
+func (ev *Evictor) EvictStandbys(ctx context.Context, user string, ids []string, forgo bool) ([]Eviction, error) {
 	if user == "" {
 		return nil, ErrNoUser
 	}
@@ -133,9 +143,12 @@ func (ev *Evictor) EvictStandbys(ctx context.Context, user string, ids []string)
 	var targets []target
 	for _, v := range views {
 		for _, d := range v.Log.Standbys() {
-			if slices.Contains(ids, d.ID.String()) {
-				targets = append(targets, target{v, d})
+			if !slices.Contains(ids, d.ID.String()) {
+				continue
+			} else if losses := v.standbyLosses(); len(losses) > 0 && !forgo {
+				return nil, fmt.Errorf("%w. %s", ErrLastStandby, strings.Join(losses, " "))
 			}
+			targets = append(targets, target{v, d})
 		}
 	}
 	return ev.evictTogether(ctx, targets)
@@ -152,6 +165,14 @@ func StandbysOf(user string, circles []Readiness) (ids []string, err error) {
 		return nil, notFound{fmt.Errorf("%q has no standby", user)}
 	}
 	return ids, nil
+}
+
+// LossesOf returns what would be lost with the standbys of a user's circles.
+func LossesOf(circles []Readiness) (losses []string) {
+	for _, c := range circles {
+		losses = append(losses, c.Losses...)
+	}
+	return slices.Compact(losses)
 }
 
 // evictTogether signs all on the same heads, so that any join which they have not seen is void. The error may be ErrPending.

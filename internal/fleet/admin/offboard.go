@@ -170,6 +170,9 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 			l.Warnings = append(l.Warnings, l.label(d)+": "+warning)
 		}
 	}
+	for _, v := range views {
+		l.Warnings = append(l.Warnings, v.standbyLosses()...)
+	}
 	if l.ended && !l.shutOut {
 		l.Warnings = append(l.Warnings, "a device has been released since they were offboarded, and this ends that release")
 	}

@@ -194,7 +194,7 @@ func (s *SignOns) errRescuable(user string, members []string) error {
 		has = ", with " + strings.Join(members, ", ") + ": run `lockbox invite` on a member, and `lockbox join` here. With none of them at hand,"
 	}
 	return fmt.Errorf("%[1]w%[2]s your owner phrase gets it back, as %[4]s, from the hub %[3]s: run `lockbox rescue --org %[3]s --user %[4]s --name NAME`. "+
-		"If the phrase is lost too, ask your helpdesk to evict your devices and your standby, and then sign on again for a new, empty circle", ErrHasCircle, has, s.HubInReach(), user)
+		"If the phrase is lost too, ask your helpdesk to evict your devices and your standby, which gives up your files for good, and then sign on again for a new, empty circle", ErrHasCircle, has, s.HubInReach(), user)
 }
 
 // checkReach refuses the answer of too few hubs. Half will do for the only home that serves, since no other can be using the other half.

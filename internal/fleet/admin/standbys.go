@@ -23,7 +23,8 @@ type Readiness struct {
 	Works  bool   `json:"works"`
 	// Why says what stands in the way, or what is amiss all the same, and the remedy.
 	Why string `json:"why,omitempty"`
-	// These two are given only for one user.
+	// These are given only for one user.
+	Losses   []string  `json:"losses,omitempty"`   // what evicting the standbys would lose
 	Standbys []Standby `json:"standbys,omitempty"` // the live ones
 	Rescues  []Rescue  `json:"rescues,omitempty"`  // the last few that were approved
 }
@@ -192,7 +193,7 @@ func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, err
 		if len(v.Log.Members())+len(v.Log.Standbys()) == 0 {
 			continue
 		}
-		r := Readiness{User: v.User(), Circle: v.Log.ID().String()}
+		r := Readiness{User: v.User(), Circle: v.Log.ID().String(), Losses: v.standbyLosses()}
 		var serving []circle.DeviceID
 		for _, d := range v.Log.Standbys() {
 			if r.Standbys = append(r.Standbys, v.standby(d)); v.Log.Serves(d.ID) {

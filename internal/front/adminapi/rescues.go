@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -39,8 +40,10 @@ func (c *call) evictStandby() (*result, error) {
 		return nil, err
 	}
 	defer c.bySubject.wait(dossier.Fold(c.in["user"]))()
-	evictions, err := a.Evictor.EvictStandbys(c.ctx, c.in["user"], []string{c.in["standby"]})
-	if err == nil && len(evictions) == 0 {
+	evictions, err := a.Evictor.EvictStandbys(c.ctx, c.in["user"], []string{c.in["standby"]}, c.in["forgo"] == "true")
+	if errors.Is(err, admin.ErrLastStandby) {
+		return nil, fmt.Errorf("%w To give those files up, set forgo to true", err)
+	} else if err == nil && len(evictions) == 0 {
 		return nil, refuse(http.StatusNotFound, "not_found", "%q has no live standby with that id: /v1/standbys lists them", c.in["user"])
 	}
 	return result{Message: "The standby is evicted.", Evictions: evictions, Warnings: []string{admin.StandbyLoss}, final: true}.given(err)

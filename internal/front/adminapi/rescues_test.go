@@ -44,6 +44,10 @@ func (w *world) rescue() {
 	w.call("helpdesk", `POST /v1/evictions {"user":"dee","device":"notebook","since":"1999-01-01T00:00:00Z"}`).is(200, "is NOT evicted")
 	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"works":true`)
 	w.call("helpdesk", `POST /v1/standby-evictions {"user":"dee","standby":"standby"}`).is(404)
-	w.call("helpdesk", fmt.Sprintf(`POST /v1/standby-evictions {"user":"dee","standby":"%v"}`, standby.Home.Device)).is(200, `"standby":true`)
+	const loss = "loses all that the hubs keep of them, for good"
+	w.call("helpdesk", fmt.Sprintf(`POST /v1/standby-evictions {"user":"dee","standby":"%v"}`, standby.Home.Device)).is(409, loss, "forgo")
+	w.call("helpdesk", "GET /v1/offboardings/preview?user=dee").is(200, loss)
+	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"works":true`, loss)
+	w.call("helpdesk", fmt.Sprintf(`POST /v1/standby-evictions {"user":"dee","standby":"%v","forgo":"true"}`, standby.Home.Device)).is(200, `"standby":true`)
 	w.call("auditor", "GET /v1/standbys?user=dee").is(200, `"items":[]`) // The circle has ended.
 }

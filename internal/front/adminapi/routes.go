@@ -81,8 +81,11 @@ func routes() []route {
 		about: "Say whether a user could be rescued or, with no user, list the circles that could not, or should have a new standby.", params: []param{user},
 	}, {
 		id: "evictStandbys", method: post, path: "/v1/standby-evictions", need: Helpdesk, act: (*call).evictStandby,
-		about:  "Evict a standby. Its user then cannot be rescued, and with no device left loses all that the hubs keep for them.",
-		params: []param{user.needed(), {name: "standby", about: "Its whole id, from /v1/standbys.", required: true}},
+		about: "Evict a standby. Its user then cannot be rescued, and with no device left loses all that the hubs keep for them.",
+		params: []param{
+			user.needed(), {name: "standby", about: "Its whole id, from /v1/standbys.", required: true},
+			{name: "forgo", about: "Give up the files of a user who has no device left. Without it, that is refused.", oneOf: []string{"true"}},
+		},
 	}, {
 		id: "listRescues", method: get, path: "/v1/rescues", need: Helpdesk, read: (*call).rescues, answer: list[admin.Machine]{},
 		about: "List a user's machines that wait for a rescue. Their codes are left out: the caller reads one out.", params: []param{user.needed()},

@@ -20,6 +20,7 @@ type adminEvictCmd struct {
 	From    string        `placeholder:"CSV" help:"Evict every row of this file, by its 'user' and 'device' columns."`
 	Since   string        `placeholder:"TIME" help:"When it was lost, such as 3h or '2027-01-05 14:30'. What it has admitted since then is evicted too, be it a standby."`
 	Standby bool          `help:"Evict the user's standby, in place of a device. They then cannot be rescued."`
+	Forgo   bool          `help:"With --standby, give up the files of a user who has no device left."`
 	Yes     bool          `help:"Do not ask for confirmation."`
 	DryRun  bool          `help:"Say what would happen, and sign nothing."`
 	Wait    bool          `help:"Return when every online member has rewrapped."`
@@ -31,6 +32,8 @@ type adminEvictCmd struct {
 func (c *adminEvictCmd) Run(ctx context.Context, e *env) (err error) {
 	if c.Standby && (c.User == "" || c.Device+c.Serial+c.From+c.Since != "" || c.Wait) {
 		return usageError(errors.New("--standby takes a user, and no device, list, time or wait"))
+	} else if c.Forgo && !c.Standby {
+		return usageError(errors.New("--forgo goes with --standby"))
 	} else if c.Standby {
 		return e.asAdminOrDry(c.DryRun, func(a *admin.Admin) error { return c.evictStandbys(ctx, e, a) })
 	} else if c.Since != "" && c.From != "" {

@@ -58,12 +58,18 @@ func (c *adminEvictCmd) evictStandbys(ctx context.Context, e *env, a *admin.Admi
 		return errors.Join(err, partial.Err())
 	}
 	work := fmt.Sprintf("evict %s of %s. %s", text.Count(len(ids), "standby key"), circles[0].User, admin.StandbyLoss)
+	losses := admin.LossesOf(circles)
+	for _, loss := range losses {
+		e.notef("Warning: %s", loss)
+	}
 	if c.DryRun {
 		return cmp.Or(e.result(circles, func() { e.printf("This would %s", work) }), partial.Err())
+	} else if len(losses) > 0 && !c.Forgo {
+		return fmt.Errorf("%w. With the owner phrase, `lockbox rescue` gets those files back. To give them up instead, add --forgo", admin.ErrLastStandby)
 	} else if err := e.confirm(c.Yes, "This will "+work+" Go ahead?"); err != nil {
 		return err
 	}
-	evictions, err := a.Evictor.EvictStandbys(ctx, c.User, ids)
+	evictions, err := a.Evictor.EvictStandbys(ctx, c.User, ids, c.Forgo)
 	if err != nil && !admin.IsWaiting(err) {
 		return err
 	}

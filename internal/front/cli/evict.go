@@ -61,7 +61,7 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 	}
 	question := fmt.Sprintf("%s Evict %s (%s)?", strings.Join(plan.Effects, " "), target.Name, text.ShortID(target.ID))
 	if c.Since != "" {
-		question = "Each device or standby that it has admitted since " + text.Time(c.since) + " is evicted too. " + question
+		question = "Each device or standby that it has admitted since " + text.Time(c.since) + " is evicted too, but for a standby that alone can get your files. " + question
 	}
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
@@ -90,7 +90,9 @@ func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error 
 		for _, other := range change.Also {
 			e.printf("Also evicted: %s (%s).", other.Name, text.ShortID(other.ID))
 		}
-		if change.PhraseKnown {
+		if change.PhraseKnown && len(change.Also) == 0 {
+			e.printf("It has made the standby since that time. That stays, since it alone can get your files. Unless you made it, run `lockbox phrase` once you have them.")
+		} else if change.PhraseKnown {
 			e.printf("%s", api.PhraseKnown)
 		}
 		if wait && waitErr == nil {

@@ -72,28 +72,32 @@ func (c console) approveRescue(r *http.Request) (string, error) {
 	return address("person", "user", m.User, "done", "rescue"), c.admin.Rescues.Approve(r.Context(), m)
 }
 
-func (c console) standbysOf(r *http.Request) (ids []string, err error) {
+func (c console) standbysOf(r *http.Request) (ids, losses []string, err error) {
 	user := r.URL.Query().Get("user")
 	if user == "" {
-		return nil, admin.ErrNoUser
+		return nil, nil, admin.ErrNoUser
 	}
 	circles, err := c.admin.Rescues.Readiness(r.Context(), user)
 	if _, err = admin.SplitPartial(err); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return admin.StandbysOf(user, circles)
+	ids, err = admin.StandbysOf(user, circles)
+	return ids, admin.LossesOf(circles), err
 }
 
 func (c console) standbyLoss(r *http.Request) (page, error) {
-	ids, err := c.standbysOf(r)
-	return show("standby", struct{ User, Loss, For string }{r.URL.Query().Get("user"), admin.StandbyLoss, mark(ids...)}), err
+	ids, losses, err := c.standbysOf(r)
+	return show("standby", struct {
+		User, Loss, For string
+		Files           []string
+	}{r.URL.Query().Get("user"), admin.StandbyLoss, mark(ids...), losses}), err
 }
 
 func (c console) evictStandbys(r *http.Request) (string, error) {
 	user := r.URL.Query().Get("user")
-	ids, err := c.standbysOf(r)
+	ids, _, err := c.standbysOf(r)
 	if err = cmp.Or(err, drawnFor(r, mark(ids...))); err == nil {
-		_, err = c.admin.Evictor.EvictStandbys(r.Context(), user, ids)
+		_, err = c.admin.Evictor.EvictStandbys(r.Context(), user, ids, r.PostForm.Get("forgo") != "")
 	}
 	if request, held := heldAt(err); held {
 		return request, nil

@@ -127,6 +127,24 @@ func TestAStandbyIsMadeAndEvictedOnThePages(t *testing.T) {
 	helpdesk.sees("has the owner phrase", "They could not be rescued")
 }
 
+func TestTheLastStandbyGoesOnlyOnceTheFilesAreGivenUp(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, _ := rescuable(w, "ada", "laptop")
+	company.Admin.Run("admin", "evict", "ada", "laptop", "--yes")
+	helpdesk := openPerson(t, w, appoint(w, company, "desk", "helpdesk"), "ada")
+	helpdesk.press("Give up the standby")
+	helpdesk.sees("loses all that the hubs keep of them, for good")
+	helpdesk.eval(`String(document.querySelector("[name=forgo]").required = false)`)
+	helpdesk.reach("Evict the standby")
+	helpdesk.refused("was not evicted")
+	helpdesk.fill("Give up their files", " ")
+	helpdesk.press("Evict the standby")
+	if r := company.Admin.Try(nil, "admin", "evict", "ada", "--standby", "--dry-run"); !strings.Contains(r.Stderr, "has no standby") {
+		t.Errorf("afterwards a dry run gives %+v", r)
+	}
+}
+
 func TestARescueThatPassedOverTheLaptopIsRunAgain(t *testing.T) {
 	t.Parallel()
 	w := proctest.New(t)

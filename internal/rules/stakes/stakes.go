@@ -12,6 +12,8 @@ import (
 // An Eviction is what is known of a device that is about to be evicted. Its names must be safe to print.
 type Eviction struct {
 	Name string
+	// Standby says that it is the last of the keys by which its circle could be rescued. Staying then counts the members that have the folder.
+	Standby bool
 	// Reported says that the counts are the device's own word, as of its last contact with a hub.
 	Reported bool
 	// Sealed says that the eviction shuts the device's disk.
@@ -56,6 +58,9 @@ type Legacy struct {
 func (e Eviction) Losses() []string {
 	losses := []string{}
 	add := func(format string, args ...any) { losses = append(losses, fmt.Sprintf(format, args...)) }
+	if e.Standby && e.Staying == 0 {
+		add("No device of this circle has its files. Evicting the standby loses all that the hubs keep of them, for good: nothing undoes it.")
+	}
 	switch {
 	case e.Alone.Count == 0:
 	case e.DepositsUntold:

@@ -210,11 +210,21 @@ func (o *Owner) EvictLost(ctx context.Context, target circle.DeviceID, since tim
 	}
 	log := o.d.Log()
 	suspects := o.suspects(log, target, since)
+	known := standby.PhraseKnown(log, suspects)
+	going := []circle.DeviceID{target}
+	for _, d := range suspects {
+		going = append(going, d.ID)
+	}
+	if len(o.standbyLosses(log, going...)) > 0 { // The device must go at once, and the files need not.
+		suspects = slices.DeleteFunc(suspects, func(d circle.Device) bool { return log.Serves(d.ID) })
+	}
 	targets := slices.Clone(suspects) // The device comes last, since it may be this one.
 	if dev, _ := log.Device(target); dev.State != circle.Evicted {
 		targets = append(targets, circle.Device{ID: target})
 	} else if len(suspects) == 0 {
-		return o.stillEvicted(ctx, log, target)
+		change, err := o.stillEvicted(ctx, log, target)
+		change.PhraseKnown = known
+		return change, err
 	}
 	after, err := o.d.home.evictAll(log, targets, member, owner, by)
 	if err == nil {
@@ -224,7 +234,7 @@ func (o *Owner) EvictLost(ctx context.Context, target circle.DeviceID, since tim
 		return Change{}, err
 	}
 	change := o.spread(ctx)
-	change.Also, change.PhraseKnown = suspects, standby.PhraseKnown(log, suspects)
+	change.Also, change.PhraseKnown = suspects, known
 	return change, nil
 }
 

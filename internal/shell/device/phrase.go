@@ -60,6 +60,9 @@ func (o *Owner) propose(ctx context.Context, old string, wantStandby bool) (Prop
 	if log.HasStandby() {
 		_, owner, err := o.authority(log, by)
 		if err == nil {
+			err = o.checkStandbysMayGo(log)
+		}
+		if err == nil {
 			log, err = o.d.home.evictAll(log, log.Standbys(), member, owner, by)
 		}
 		if err != nil {

@@ -344,7 +344,7 @@ func (x *rescuer) settle(ctx context.Context, d *Device) error {
 		}
 	}
 	x.Filled, x.Standby = !d.Status().AwaitsFolder, len(d.Log().Serving()) > 0
-	if !x.PhraseKnown || x.NewPhrase == nil {
+	if !x.PhraseKnown || x.NewPhrase == nil || len(d.owner.standbyLosses(d.Log())) > 0 {
 		return nil
 	}
 	proposal, err := d.owner.propose(ctx, x.Phrase, true)

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/unlock"
 )
 
@@ -322,5 +323,52 @@ func TestInitAndANewPhraseMakeAStandby(t *testing.T) {
 		if change := must.Get(n.Owner().ConfirmPhrase(n.ctx(), proposal.ID)); change.NoStandby == nil || n.Log().HasStandby() {
 			c.t.Errorf("a new phrase with no hub in reach: %+v", change)
 		}
+	})
+}
+
+func TestAMachineWithNoFolderKeepsTheOnlyWayToIt(t *testing.T) {
+	withStandby(t, 1, func(c *campus) {
+		laptop, fresh := c.nodes[0], c.add()
+		laptop.put("old", "kept", replica.Saved)
+		time.Sleep(time.Minute)
+		laptop.down()
+		again := c.rescue(laptop)
+		must.Get(c.helpdesk.Evictor.Evict(laptop.ctx(), "user", "d0"))
+		fresh.rescuedBy(c.rescue()) // With no time for the laptop, nothing of its is taken.
+		owner, ctx := fresh.Owner(), fresh.ctx()
+		if change := must.Get(owner.EvictLost(ctx, laptop.ID(), time.Now().Add(-time.Hour), fresh.phrase)); len(change.Also) > 0 || !change.PhraseKnown {
+			c.t.Errorf("an eviction with a cautious time evicts %d more", len(change.Also))
+		}
+		_, on := owner.StandbyOn(ctx, fresh.phrase)
+		_, off := owner.StandbyOff(ctx, fresh.phrase)
+		_, phrase := owner.ProposePhrase(ctx, fresh.phrase)
+		for i, err := range []error{on, off, phrase} {
+			if !errors.Is(err, ErrLastStandby) {
+				c.t.Errorf("way %d gives %v", i, err)
+			}
+		}
+		fresh.down().rescuedBy(again)
+		fresh.eventually("fetched the file", func() bool { return fresh.Status().Inventory.Fetching == 0 })
+		fresh.reads("old", "kept")
+		fresh.standbyOn()
+	})
+}
+
+func TestALogThatOutgrowsAHelloStopsNoEntranceOrDeparture(t *testing.T) {
+	withStandby(t, 2, func(c *campus) {
+		laptop, leaver, fresh := c.nodes[0], c.nodes[1], c.add()
+		for len(bytes.Join(laptop.Log().Since(nil), nil)) < wire.MaxHello {
+			laptop.standbyOn()
+		}
+		settle(laptop, leaver)
+		must.Get(0, c.helpdesk.Locking.SetPolicy(laptop.ctx(), org.UnlockHub))
+		leaver.eventually("took up the policy", leaver.guardedOnDisk)
+		time.Sleep(time.Minute)
+		fresh.join(laptop, "fresh", false)
+
+		id := leaver.ID()
+		_, _, err := Refound(leaver.down().cfg, "leaver", must.Get(c.helpdesk.Staff.Enrol("other")))
+		leaver.check(err)
+		laptop.eventually("heard of the departure", func() bool { return !laptop.Log().Live(id) })
 	})
 }

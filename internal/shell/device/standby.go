@@ -5,12 +5,14 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/stakes"
 	"lockbox/internal/shell/signer"
 	"lockbox/internal/shell/unlock"
 	"lockbox/internal/storage/identity"
@@ -22,6 +24,8 @@ var (
 	ErrNoRescues = errors.New("rescues need an organisation whose admin has run `lockbox admin policy --standby on`")
 	// ErrTooOldForStandby refuses a standby that would stop a member from syncing.
 	ErrTooOldForStandby = errors.New("may run Lockbox 0.3.1 or earlier, which cannot sync in a circle with a standby: upgrade it, let it sync once, and try again")
+	// ErrLastStandby refuses to evict the only way to a circle's files.
+	ErrLastStandby = errors.New("nothing has changed, since this would evict the standby")
 )
 
 // A newStandby has been signed for, and is in no log yet. Its share must reach the keepers before its join does.
@@ -166,6 +170,28 @@ func (o *Owner) StandbyOff(ctx context.Context, phrase string) (Change, error) {
 	return o.replaceStandbys(ctx, phrase, func(_, _ *circle.Log, _ org.Key, _ signer.Authority) ([][]byte, error) { return nil, nil })
 }
 
+// standbyLosses says what would be lost with the standbys, if some devices went too. While
+// this device awaits its folder, no member that has come in by way of a rescue is known to have it.
+func (o *Owner) standbyLosses(log *circle.Log, going ...circle.DeviceID) []string {
+	awaits := o.d.replica.Status().AwaitsFolder
+	risk := stakes.Eviction{Standby: len(log.Serving()) > 0}
+	for _, d := range log.Members() {
+		if !slices.Contains(going, d.ID) && (!awaits || !log.Rescued(d.ID)) {
+			risk.Staying++
+		}
+	}
+	return risk.Losses()
+}
+
+// checkStandbysMayGo refuses while only they can get the folder.
+func (o *Owner) checkStandbysMayGo(log *circle.Log) error {
+	if losses := o.standbyLosses(log); len(losses) > 0 {
+		return fmt.Errorf("%w. %s To get them, stop this device and run the rescue again, with the time at which you last had the lost one. "+
+			"To give them up, run `lockbox rescue --empty` first", ErrLastStandby, strings.Join(losses, " "))
+	}
+	return nil
+}
+
 // replaceStandbys stores the evictions of all the standbys, and the records that next returns, in one step.
 func (o *Owner) replaceStandbys(ctx context.Context, phrase string, next func(before, emptied *circle.Log, owner org.Key, by signer.Authority) ([][]byte, error)) (Change, error) {
 	by, err := o.signers.Authority(phrase, o.d.home.Rand)
@@ -177,6 +203,9 @@ func (o *Owner) replaceStandbys(ctx context.Context, phrase string, next func(be
 	before := o.d.Log()
 	member, owner, err := o.authority(before, by)
 	if err != nil {
+		return Change{}, err
+	}
+	if err := o.checkStandbysMayGo(before); err != nil {
 		return Change{}, err
 	}
 	emptied, err := o.d.home.evictAll(before, before.Standbys(), member, owner, by)
