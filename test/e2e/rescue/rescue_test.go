@@ -40,6 +40,7 @@ func newCompany(t *testing.T, hubs int, devices ...string) *company {
 	c.devices = c.Org.Circle("ada", devices...)
 	c.phrase = c.devices[0].Phrase
 	ready(c.devices[0])
+	c.devices[0].Await("has a complete inventory", func(s api.Status) bool { return !s.Rescue.Inventoried.IsZero() })
 	return c
 }
 
