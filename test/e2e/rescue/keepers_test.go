@@ -48,6 +48,9 @@ func TestAKeeperOf031IsGivenNoPieceUntilItIsUpgraded(t *testing.T) {
 	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=now")
 	c.has("fresh member, laptop evicted")
 	fresh.Up()
+	if !fresh.Status().HasFolder() { // It has asked the old hub's depot, which knows of no inventories.
+		fresh.Run("rescue", "--empty", "--yes")
+	}
 	c.refuses(fresh.Try(nil, "standby", "on"), 1, old.Addr, "upgrade")
 	fresh.Kill()
 	c.Admin.Run("admin", "restore-shares", "--without", "desk")
