@@ -91,3 +91,17 @@ func TestHistoryThatIsLostWithTheIndexIsMissed(t *testing.T) {
 		a.wantVerifyToPass()
 	}
 }
+
+func TestSponsorThatDiesAtAJoinStillPassesItsMarks(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	save := a.put("f", random(3<<20)).Versions[0]
+	w.run(5 * time.Second)
+	c := w.admit(a, "c")
+	a.kill()
+	a.open()
+	w.connect(a, c)
+	if w.stepUntil(func() bool { return c.book.Firm.Has(save.Dot) }); c.Has(save) {
+		t.Error("the newcomer has not heard that the save is firm ahead of its content:", Describe(c.Replica))
+	}
+}

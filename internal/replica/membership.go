@@ -47,8 +47,18 @@ func (r *Replica) writingLog() bool {
 
 // Admit is Merge for a join that this device has just sponsored.
 func (r *Replica) Admit(records [][]byte) error {
-	r.mu.Do(func() { r.peers.admitting++ })
-	defer r.mu.Do(func() { r.peers.admitting-- })
+	var first bool
+	r.mu.Do(func() {
+		r.peers.admitting++
+		first = r.catchUp.Lone.Open()
+	})
+	defer r.mu.Do(func() {
+		r.peers.admitting--
+		r.catchUp.do(r.catchUp.Lone.Close(r.holdings()))
+	})
+	if first {
+		_ = r.saveRecord() // Without it, a start after a crash only withholds the marks.
+	}
 	return r.Merge(records)
 }
 

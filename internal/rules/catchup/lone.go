@@ -54,6 +54,17 @@ func (l *Lone) review(h *Holdings, admitted bool) Due {
 	return Record
 }
 
+// Open is called before the device writes a join that it has sponsored. If it reports true, the record is to
+// be written first, since a start cannot tell that join from one that a backup had forgotten.
+func (l *Lone) Open() bool {
+	opens := l.Alone && !l.Restored
+	l.Alone = l.Alone && !opens
+	return opens
+}
+
+// Close follows Open, whether or not the join has been written.
+func (l *Lone) Close(h *Holdings) Due { return l.review(h, true) }
+
 // Marks returns the versions whose marks a lone device would withhold, if it learnt of a member.
 func (l *Lone) Marks(h *Holdings) causal.Set {
 	return h.Log.Frontier.Dots().Minus(h.Log.Covered().Minus(h.Log.Pending())).Minus(l.Backup)
