@@ -263,6 +263,27 @@ func TestUndoTakesAUnitBackWhole(t *testing.T) {
 	})
 }
 
+func TestWorkAfterChangesThatCancelOutRestsOnNone(t *testing.T) {
+	for _, undoesFirst := range []bool{true, false} {
+		pastScene(t, 1, withHistory, func(s past, owner, thief, _ *device) {
+			since, _ := s.moment()
+			s.save(thief, unitName+"/new")
+			s.remove(thief, unitName+"/new")
+			if s.meet(); undoesFirst {
+				s.wantOutcome(s.undo(owner, thief, since), "")
+			}
+			s.save(owner, unitName+"/later")
+			_, want := s.moment()
+			s.wantOutcome(s.undo(owner, thief, since), "")
+			s.want(want)
+			s.save(thief, unitName+"/later")
+			s.meet()
+			s.wantOutcome(s.undo(owner, thief, since), "")
+			s.want(want)
+		})
+	}
+}
+
 func TestUndoKeepsWhatAnotherDeviceHasBuiltOnBesideTheUnit(t *testing.T) {
 	for name, then := range map[string]func(s past, thief *device){
 		"that is the last change": func(past, *device) {},

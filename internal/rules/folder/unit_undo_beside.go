@@ -60,6 +60,33 @@ func (u *undo) discountSetAside(x *unitUndo) {
 	}
 }
 
+// withoutCancelled leaves out each run of the device's changes that had left the unit as it found it when another
+// device went on. That work rests on none of them, and an undo has had nothing to write that would say so. It pauses for a Job.
+func (u *undo) withoutCancelled(x *unitUndo) *unitUndo {
+	left, first := *x, -1
+	left.deeds = slices.Clone(x.deeds)
+	for i, d := range x.deeds {
+		if isBad(d) && first < 0 {
+			first = i
+		}
+		if d.kind == honestDeed && first >= 0 && u.isSameBefore(x, first, i) {
+			for j := first; j < i; j++ {
+				left.deeds[j].kind = noDeed
+			}
+		}
+		if !isBad(d) && d.kind != noDeed {
+			first = -1
+		}
+	}
+	return &left
+}
+
+// isSameBefore reports whether a unit provably had the same files before two of its changes. It pauses for a Job.
+func (u *undo) isSameBefore(x *unitUndo, i, j int) bool {
+	a, b := u.stateBefore(x, i), u.stateBefore(x, j)
+	return a.whole && b.whole && !a.isNothing() && a.state(u.aside()).equals(b.state(u.aside()))
+}
+
 // hasCopyOf reports whether a state of a unit has been put beside it. source, if set, is where that was made.
 func (u *undo) hasCopyOf(line unit.Line, of, source *unitDir) bool {
 	return len(line) > 0 && slices.ContainsFunc(u.t.units.all, func(other *unitDir) bool {

@@ -168,6 +168,7 @@ func (u *undo) planSides(all []*sidePlan) {
 
 // planSide weighs a side by itself. It pauses for a Job.
 func (u *undo) planSide(s *sidePlan) {
+	s.unitUndo = u.withoutCancelled(s.unitUndo)
 	first, builtOn := s.firstToGo()
 	if builtOn && (first >= 0 || s.top.visible()) && !u.isKeptApart(s.unitUndo) {
 		first, s.later = u.underLaterWork(s.unitUndo, first)
