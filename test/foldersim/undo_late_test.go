@@ -173,6 +173,10 @@ func TestUndosOfTheftsThatAreEasyToGetWrong(t *testing.T) {
 		"a file leaves a unit for a deleted name": "B rm f; B mv u.app/f f; meet B C",
 		"a renamed unit forks":                    "C put u.app/g C-1; B mv u.app v.app; A put u.app/g A-1; meet A B",
 		"the thief's unit forks from its undo":    "B mv d v.app; B mv v.app/f u.app/g; meet A B; B sed v.app/f B-1; meet B C",
+		"a side returns below a credited one":     "conflicts; B put u.app/f B-1; meet B C; A rm u.app/f; B rm u.app/f; meet A B; A put u.app/h A-1",
+		"a side returns to a name that is free":   "conflicts; B put u.app/f B-1; meet B C; A rm u.app/f; B rm u.app/f; meet A B; A put u.app/h A-1; meet A C; C mv u.app v.app",
+		"a copy has come out of a unit":           "B put f B-1; noticed; B put v.app/f B-2; B mv f u.app/g; B mv v.app/f f; meet B C",
+		"a file returns as the copy of a copy":    "conflicts; B sed f B-1; meet A B; A mv f d/f; A put f~ A-1",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -210,6 +210,11 @@ func (r *robbed) approve(since time.Time) (listed []folder.Undone) {
 	r.note("that leaves %q", after)
 	// A name in a list stands for its conflict copies too.
 	covers := func(listed, name string) bool {
+		if marks := copyMark.FindAllStringIndex(name, -1); len(marks) > 1 { // It may be that of a copy itself.
+			if last := marks[len(marks)-1]; name[:last[0]]+name[last[1]:] == listed {
+				return true
+			}
+		}
 		return listed != "" && (under(secondTry.ReplaceAllString(name, ")"), listed) || under(name, listed) || under(copyMark.ReplaceAllString(name, ""), listed))
 	}
 	for _, step := range listed {

@@ -45,9 +45,9 @@ func (u *undo) removeFile(bad, good heads) bool {
 		return false
 	}
 	at := names[0]
-	files := []file{{name: at.Name, parts: []part{{bodies: bodies}}}}
-	if g := u.t.handy(u.t.dirs[at.Parent]); g != nil && !u.t.crowdedIn(g, at.Name) {
-		files = u.namedBefore(g, at.Name)
+	files := u.namedBefore(at)
+	if files == nil {
+		files = []file{{name: at.Name, parts: []part{{bodies: bodies}}}}
 	}
 	// Edits of a file that an undo has put back need no approval: had they come sooner, it would have replaced them.
 	late := slices.ContainsFunc(good, func(v *Version) bool {
@@ -89,11 +89,16 @@ func (u *undo) onlySetApart(bodies []*Version) bool {
 }
 
 // namedBefore returns the files under a name as a dry run finds them: without those that this run has put there.
-func (u *undo) namedBefore(g group, name string) []file {
-	all := u.t.named(g, name)
-	files := slices.DeleteFunc(slices.Clone(all), func(f file) bool { return f.parts[0].face.Intent == u.intent })
+// It is nil if they are too many to read.
+func (u *undo) namedBefore(at Link) []file {
+	g := u.t.handy(u.t.dirs[at.Parent])
+	if files, noted := u.crossedAmong[at]; noted || g == nil || u.t.crowdedIn(g, at.Name) {
+		return files
+	}
+	all := u.t.named(g, at.Name)
+	files := slices.DeleteFunc(append([]file{}, all...), func(f file) bool { return f.parts[0].face.Intent == u.intent })
 	if len(files) > 0 && !all[0].copy {
-		files[0].name, files[0].copy = name, false
+		files[0].name, files[0].copy = at.Name, false
 	}
 	return files
 }

@@ -94,7 +94,8 @@ func (u *undo) returnDropped(found []unitUndo) {
 		for j := range all {
 			if u.pause(); u.t.hasHadName(all[j].top, top.link()) {
 				spoilt = spoilt || u.wasSpoiltAt(&all[j], x.at)
-				if h := lastHonest(all[j].deeds); h >= 0 && all[j].deeds[h].last > x.at && all[j].top.exists() {
+				if h := lastHonest(all[j].deeds); h >= 0 && all[j].deeds[h].last > x.at && all[j].top.exists() &&
+					u.t.inMerged(u.nameAfter(all[j].unitDir)) == u.t.inMerged(top.link()) {
 					inUse = all[j].unitDir
 				}
 			}
@@ -174,6 +175,7 @@ func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []un
 	at, stand := top.link(), Stand{}
 	if h := lastHonest(x.deeds); x.uncopied && h >= 0 {
 		stand = standOf(fmt.Sprint(x.deeds[h].stamp.Line.End()), byline{x.deeds[h].author, x.deeds[h].last})
+		stand.Time-- // It is listed as losing a tie, which its new id must not decide.
 	} else if past := heads(u.t.pastOf(object{x.top.id, true})).bodies(); past != nil {
 		stand = u.t.byAge(past)[0].stand()
 		stand.Time-- // It had the higher id, and so lost a tie.
@@ -189,6 +191,9 @@ func (u *undo) returnSide(x *droppedSide, inUse *unitDir, back []unit.Line) []un
 				continue
 			} else if h := lastHonest(x.deeds); i > 0 && h >= 0 { // What others built on the changes never takes the name.
 				stand = standOf(fmt.Sprint(side.line.End()), byline{author: x.deeds[h].author})
+			}
+			if next, reordered := u.stands[inUse]; reordered {
+				stand.Time = min(stand.Time, next.Time-1)
 			}
 			top.Dir = side.in.top.id
 			side.tops, side.stand, back = []Meta{top}, stand, append(back, side.line)

@@ -3,4 +3,4 @@
 
 from replay import replay
 
-replay("is not done", "go", "test", "./test/foldersim", "-run", "ALateUndoEnds", "-args", "-seed", "9407", "-seeds", "1")
+replay("is not done", "go", "test", "./test/foldersim", "-run", "ALateUndoEnds", "-args", "-seed", "30397", "-seeds", "1")
