@@ -38,6 +38,8 @@ From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed 
 | 16132168 | With thin history, `restore --at` succeeded without a unit that had expired with its parents. It now names them. |
 | 16141883 | [A side under a copy's name](restore-drops-side-under-a-copys-name.md) |
 | 17002625, the one failure in 10,000 from 17000000 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
+| 16141943, 16112639 | [A unit's directory that came back with no stamp](restored-bundle-shows-empty-at-first.md) |
+| 21002594, the one failure in 3,000 from 21000000 | [Plain work that passed for later](undo-takes-earlier-plain-work-for-later.md) |
 | 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
 
 ## Open
@@ -50,15 +52,9 @@ Any change to the replica may shift a schedule.
 |---|---|---|
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
-| 16141943 | 16776787 | A bundle that `restore --at` brings back shows empty on a peer, as the restore arrives. See below. |
-| 16112639 | 16679564 | An undo removes an empty bundle that an earlier undo had put back. See below. |
 
-The last two have one cause: the version that brings back a deleted unit's own directory has no stamp. `bornUnits` passes over a directory that is still active as a unit, so `addOutside` leaves that version out of the unit's change.
-
-- In 16141943 a peer shows the directory at once, and parks the stamped files until their note comes. Thin history plays no part: 16141883 shows the same with full history. The oracle seldom objects, since `rm -r` has usually left an empty state before.
-- In 16112639 the bundle is empty, so the first undo writes nothing with a stamp, and the unit's last state stays the one that is sealed as deleted. The next undo goes back to that state, which `readState` takes for no directory at all.
-
-The likely fix is to stamp that version as a part of the change. It was not tried. `beginsUnit` would then take the version for a unit's first, and `misdates` could conclude from thin history that the unit had not been there, which is worse.
+`TestAnUndoTakesBackASideThatWasPlainWhenItParted` meets a stall like the first if its devices only take turns. The device that saved in the plain directory keeps the other's founding parked until it has
+that one in reach, since it may only be behind. Both show the same two sides meanwhile.
 
 Three no longer fail at their seeds, though no fix was made for them. In 13001830, with history off, two devices deleted a copy that a third had yet to show, and it stayed parked there. [A later fix](stale-copy-outlives-deletion.md) fits that.
 In 13005180, a file of a directory whose version was skipped showed for a moment in a `lost-…` directory. 11000503 was not traced.

@@ -115,6 +115,19 @@ func (t *Tree) acceptDeletions(u *unitDir) {
 	}
 }
 
+// isRevivedApart reports whether this device has brought u back from one of several deletions. To a device that
+// has stayed with another of them that is a fork, and it waits for a copy.
+func (t *Tree) isRevivedApart(u *unitDir) bool {
+	revives := func(v *Version) bool {
+		_, stamped := v.stampIn(u)
+		return stamped && v.Author == t.hooks.Self && v.Intent.Cause != causal.ByUser && len(v.Replaces) > 0
+	}
+	return !u.ended && slices.ContainsFunc(u.top.heads, revives) && slices.ContainsFunc(t.pastOf(object{id: u.top.id}), func(note *Version) bool {
+		s, ok := note.stampIn(u)
+		return ok && note.seal(&s).Deleted && !u.tip.Line.Includes(s.Line)
+	})
+}
+
 // spentRevivals returns the plain versions that are parked in an ended unit, if none has anything to keep.
 func (t *Tree) spentRevivals(u *unitDir) causal.Set {
 	p := u.parked[""]

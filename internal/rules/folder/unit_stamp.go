@@ -148,6 +148,9 @@ func (s *stamping) addVersion(d Draft) {
 		u = s.bornAround(&d)
 	}
 	if u == nil {
+		u = s.revivedBy(&d)
+	}
+	if u == nil {
 		s.addOutside(d)
 		return
 	}
@@ -172,6 +175,22 @@ func (s *stamping) reviveParent(d *Draft, u *unitDir) {
 		s.written[in.id] = true
 		s.addVersion(Draft{Meta: *in.ghost, Added: true})
 	}
+}
+
+// revivedBy returns the deleted unit whose own directory a restore or an undo brings back with d, or nil. d is then a
+// part of the unit's change. It is made to name an earlier version, or it would pass for the unit's first.
+func (s *stamping) revivedBy(d *Draft) *unitDir {
+	u := s.t.stampedAt(d.Dir)
+	if d.Kind != Dir || d.Role != Edit || d.Intent.Cause == causal.ByUser || u == nil || !u.seal.Deleted || u.ended || u.top.visible() {
+		return nil
+	}
+	if past := s.t.pastOf(d.object()); len(d.Replaces) == 0 && len(past) > 0 {
+		d.replace(heads{s.t.newest(past)})
+	}
+	if len(d.Replaces) == 0 {
+		return nil
+	}
+	return u
 }
 
 // addOutside adds a draft that is in no unit. If it makes one, that gets its first state. Otherwise it would

@@ -204,6 +204,18 @@ func (u *undo) ledTo(in *unitDir, line unit.Line) unitUndo {
 		}
 		return !line.Proves(d.stamp.Line) || len(d.stamp.Line) == 0 && !d.in.ended && d.in.heir == nil
 	})}
+	// Work with no stamp has its turn from all the sides of its directory. It went into a copy no later than this side did.
+	copiedAt := map[*unitDir]uint64{}
+	for _, d := range x.deeds {
+		if len(d.stamp.Line) > 0 {
+			copiedAt[d.in] = max(copiedAt[d.in], d.turn)
+		}
+	}
+	for i, d := range x.deeds {
+		if d.in != in && d.kind == honestDeed {
+			x.deeds[i].turn = min(d.turn, copiedAt[d.in]+1)
+		}
+	}
 	slices.SortStableFunc(x.deeds, func(a, b deed) int { return cmp.Or(cmp.Compare(a.turn, b.turn), cmp.Compare(a.first, b.first)) })
 	u.discountSetAside(&x)
 	return x

@@ -1,0 +1,102 @@
+package foldersim
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"lockbox/internal/rules/unit"
+	"lockbox/internal/shell/files"
+)
+
+func TestADeletedUnitComesBackAllAtOnce(t *testing.T) {
+	restore := func(s *townSchedule, then snapshot) { s.restoreTo(s.devices[0], then) }
+	undelete := func(s *townSchedule, then snapshot) {
+		s.goBack(s.devices[0], then.sides, func(ctx context.Context) (files.Result, error) {
+			return s.devices[0].files.History().RestoreAt(ctx, "one.app", time.Time{})
+		})
+	}
+	for name, c := range map[string]struct {
+		deleters int
+		back     func(*townSchedule, snapshot)
+	}{
+		"restore":                      {1, restore},
+		"undelete":                     {1, undelete},
+		"undo":                         {1, func(s *townSchedule, then snapshot) { s.undoSince(s.devices[0], s.devices[1], then) }},
+		"restore after two deletions":  {2, restore},
+		"undelete after two deletions": {2, undelete},
+	} {
+		t.Run(name, func(t *testing.T) {
+			townScene(t, climate{history: "full", size: 3}, func(s *townSchedule, a, _ *device) {
+				s.use(a, true, func(u *user) { u.write("one.app/large", bytesOf(300_000)) })
+				then := s.snapshot()
+				for _, d := range s.devices[1 : 1+c.deleters] {
+					s.use(d, true, func(u *user) { u.remove("one.app") })
+				}
+				s.level()
+				delete(s.next, "") // The oracle allows an empty unit after any deletion.
+				c.back(s, then)
+			})
+		})
+	}
+}
+
+func TestAnUndoKeepsAnEmptyBundleThatAnotherHasPutBack(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.remove("one.app/a") })
+		for _, theft := range []func(*user){func(u *user) { u.remove("one.app") }, func(u *user) { u.save("one.app/b") }} {
+			then := s.snapshot()
+			s.use(b, true, theft)
+			s.level()
+			s.undoSince(a, b, then)
+		}
+	})
+}
+
+// The file that makes them equal is dropped with the copy before its bytes have been sent.
+func TestACopyThatIsEditedToEqualItsUnitGoes(t *testing.T) {
+	townScene(t, climate{history: "full", size: 4}, func(s *townSchedule, a, b *device) {
+		s.use(b, true, func(u *user) { u.write("one.app/c", bytesOf(300_000)) })
+		s.level()
+		s.use(a, true, func(u *user) { u.remove("one.app/c") })
+		s.use(a, true, func(u *user) { u.save("one.app/b") })
+		time.Sleep(time.Second)
+		s.use(b, true, func(u *user) { u.write("one.app/c", bytesOf(300_001)) })
+		s.level()
+		alias := s.list(a).sides().paths()[0]
+		s.use(b, true, func(u *user) {
+			u.write(alias+"/c", bytesOf(300_001))
+			u.remove(alias + "/b")
+		})
+		s.run(time.Second)
+		s.connect(a, b) // The others may then hear first of how A has ended it.
+		s.run(5 * time.Second)
+		s.level()
+		if left := s.list(a).sides(); len(left) != 2 {
+			s.fail("the copy stays: %q", left)
+		}
+	})
+}
+
+func TestAnUndoTakesBackASideThatWasPlainWhenItParted(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) { u.mkdir("marked") })
+		s.level()
+		s.use(b, true, func(u *user) {
+			u.write("marked/"+unit.MarkerName, nil)
+			u.save("marked/a")
+		})
+		time.Sleep(time.Second)
+		s.use(a, true, func(u *user) { u.save("marked/b") })
+		s.meet()
+		then := s.snapshot()
+		s.use(b, true, func(u *user) {
+			for _, top := range then.sides.paths() {
+				u.save(top + "/c")
+				u.save(top + "/d")
+			}
+		})
+		s.level()
+		s.undoSince(a, b, then)
+	})
+}
