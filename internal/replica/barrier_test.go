@@ -2,6 +2,8 @@ package replica
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -75,6 +77,38 @@ func TestOneSyncTellsOfAllThatIsLost(t *testing.T) {
 	if report := a.verify(); report.Damaged > 0 {
 		t.Errorf("verify then says %+v", report)
 	}
+}
+
+// loseSaves has the first device give up so many saves, with the second in reach.
+func loseSaves(t *testing.T, count int) (a *node, paths []string) {
+	w, n := newWorld(t, "a", "b")
+	w.isolate(n[0])
+	for i := range count {
+		paths = append(paths, fmt.Sprint("f", i))
+		n[0].put(paths[i], random(1000))
+	}
+	w.run(time.Second)
+	n[0].erase("store/chunks")
+	w.connect(n[0], n[1])
+	w.run(10 * lossDelay)
+	return n[0], paths
+}
+
+func TestASyncNamesAllTheLostSavesThatItForgets(t *testing.T) {
+	a, paths := loseSaves(t, 8)
+	err := a.outcome(a.Barrier(Synced))
+	if lost, ok := errors.AsType[*LostError](err); !ok || !errors.Is(err, ErrLost) || !slices.Equal(lost.Paths, paths) {
+		t.Errorf("the sync ends with %#v", err)
+	}
+	a.wantSync(nil)
+}
+
+func TestAQuietSyncLeavesLostSavesUntold(t *testing.T) {
+	a, paths := loseSaves(t, 2)
+	if err := a.outcome(a.QuietBarrier(Synced)); err != nil || a.Status().Lost != len(paths) {
+		t.Errorf("it ends with %v, and %d are left to tell of", err, a.Status().Lost)
+	}
+	a.wantSync(ErrLost)
 }
 
 func TestSyncFailsOnceForTheRenameOfALostPlaceholder(t *testing.T) {

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"lockbox/internal/front/api"
+	"lockbox/test/proctest"
 )
 
 // With its index gone too, a device knows of a damaged version only that it once had it.
@@ -36,6 +38,21 @@ func TestVerifyPassesOnceAPeerHasSuppliedWhatWasLostWhole(t *testing.T) {
 	a.Run("verify")
 	b.Stop()
 	wantFiles(t, want, a)
+}
+
+func TestSyncNamesEveryLostSave(t *testing.T) {
+	_, a, b := pair(t)
+	b.Stop()
+	names := []string{"a", "b", "c", "d", "e", "f", "g"} // More than an error's message has.
+	for _, name := range names {
+		a.Save(name, "the only copy of "+name)
+	}
+	a.Stop()
+	must(t, os.RemoveAll(filepath.Join(a.Home, "store/chunks")))
+	a.Up()
+	b.Up()
+	a.Await("has given them up", func(s api.Status) bool { return strings.Contains(strings.Join(s.Problems, ""), "has lost 7 saves") })
+	wantFailure(t, a.Try(nil, "sync", "--timeout", proctest.Patience.String()), 1, "lost: "+strings.Join(names, "\nlost: ")+"\n")
 }
 
 func TestVerifyPassesOnceAFileThatNobodyHasIsSavedAgain(t *testing.T) {

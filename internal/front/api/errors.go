@@ -8,6 +8,8 @@ type Error struct {
 	Code    string `json:"code"`
 	// Saved is the change that is safe here, if Code is CodeWaiting, CodeIgnored or CodeIncomplete.
 	Saved *Change `json:"saved,omitempty"`
+	// Lost has the paths of all the saves that a sync has found to be lost. They are given only once.
+	Lost []string `json:"lost,omitempty"`
 
 	status int // of the response that a client read it from
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"syscall"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/front/transfer"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
@@ -123,8 +124,17 @@ func explain(err error) (status int, failure *Error) {
 			if cause.advice != "" {
 				err = fmt.Errorf("%w: %s", err, cause.advice)
 			}
-			return cause.status, &Error{Code: cause.code, Message: err.Error()}
+			return cause.status, &Error{Code: cause.code, Message: err.Error(), Lost: lostPaths(err)}
 		}
 	}
 	return http.StatusInternalServerError, &Error{Code: "failed", Message: err.Error()}
+}
+
+func lostPaths(err error) (paths []string) {
+	if lost, ok := errors.AsType[*replica.LostError](err); ok {
+		for _, path := range lost.Paths {
+			paths = append(paths, text.Safe(path))
+		}
+	}
+	return paths
 }

@@ -163,6 +163,11 @@ func (e *env) runCommand(args []string) int {
 	if err = cmp.Or(err, e.unwritten); err == nil {
 		return 0
 	}
+	if failure, ok := errors.AsType[*api.Error](err); ok {
+		for _, path := range failure.Lost {
+			e.notef("Lost: %s", path)
+		}
+	}
 	e.notef("lockbox: %v", err)
 	if e.daemon {
 		service.NoteFailure(err)

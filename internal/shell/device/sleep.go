@@ -16,7 +16,7 @@ func (d *Device) SendLast(ctx context.Context) error {
 	if s := d.Status(); s.PeersOnline > 0 && s.UnsyncedChanges > s.DepositedChanges {
 		level = replica.Deposited
 	}
-	return errors.Join(err, d.files.Sync(ctx, level, 0))
+	return errors.Join(err, d.files.SyncQuietly(ctx, level))
 }
 
 // haste is what a coming sleep does to a device that must lock before it.

@@ -60,12 +60,22 @@ func (f *Folder) Sync(ctx context.Context, level replica.Level, idle time.Durati
 	return err
 }
 
+// SyncQuietly is Sync for a caller that no user has asked. A later one tells of the saves that have been lost.
+func (f *Folder) SyncQuietly(ctx context.Context, level replica.Level) error {
+	_, err := f.syncBy(ctx, f.shared.r.QuietBarrier, level, 0)
+	return err
+}
+
 // SyncWith is Sync, and returns its barrier, which says who was asked.
 func (f *Folder) SyncWith(ctx context.Context, level replica.Level, idle time.Duration) (*replica.Receipt, error) {
+	return f.syncBy(ctx, f.shared.r.Barrier, level, idle)
+}
+
+func (f *Folder) syncBy(ctx context.Context, newBarrier func(replica.Level) *replica.Receipt, level replica.Level, idle time.Duration) (*replica.Receipt, error) {
 	if err := f.SendMoved(ctx); err != nil {
 		return nil, err
 	}
-	barrier := f.shared.r.Barrier(level)
+	barrier := newBarrier(level)
 	_, err := waitFor(ctx, f.shared.r, barrier, level, idle)
 	if errors.Is(err, ErrStalled) {
 		silent, passed := f.shared.r.PassOverSilent(barrier)
