@@ -114,6 +114,8 @@ func (h depotHost) serveMember(ctx context.Context, pipe *wire.Pipe, device circ
 	switch log := h.Log(id); {
 	case pipe.Before5 && isOutdated(h.store.dossier(id).Contact(device)):
 		h.depot.Refuse(pipe, parcel.Denied)
+	case pipe.Before5 && log.Live(device) && log.HasStandby(): // It could collect, and never say so: its parcels have no slip for the standby.
+		h.depot.Refuse(pipe, parcel.Denied)
 	case log.Live(device) && h.shutOut(log) != nil:
 		h.depot.Refuse(pipe, parcel.Denied)
 	default:

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"lockbox/internal/front/api"
@@ -53,6 +54,20 @@ func TestAMemberOf031HearsOfARescueAndSyncsOnceUpgraded(t *testing.T) {
 		c.says(desktop.Cat(path), want)
 	}
 	desktop.Run("verify")
+}
+
+func TestAWaitEndsThoughAMemberIsPutBackTo031(t *testing.T) {
+	release := release031(t)
+	c := newCompany(t, 1, "laptop", "desktop")
+	laptop, desktop := c.devices[0], c.devices[1]
+	laptop.Put("thesis", "chapter one")
+	restartAs(release, desktop)
+	c.shows("desktop runs an older Lockbox", func() string { return laptop.Try(nil, "status").Stdout })
+	c.refuses(laptop.Try(strings.NewReader("a plan"), "put", "-", "plan", "--timeout", "3s"), 3, "saved on this device")
+
+	restartAs(c.Binary, desktop)
+	c.Settle(laptop, desktop)
+	c.says(desktop.Cat("plan"), "a plan")
 }
 
 func TestANewcomerOf031JoinsOnlyWithoutAStandby(t *testing.T) {
