@@ -26,7 +26,7 @@ In a third try, with the host's load near 80 on 32 cores, the 4.5 s ran out with
 
 - **All programs are spared, and not only an inhibitor's holder.** The holder may be `systemd-inhibit` or a sandbox's proxy, and not the writer. Other users' inhibitors do not count: NetworkManager's waits for ours.
 - **The word follows the erasure.** Before, three waits for the network (2, 0.7 and 0.7 s) came first, and a dead network made the lock take 4.2 s. Now the inhibitor is passed through `execve`, and the new image, which has no key, sends the word. That also ends the moment in which a lock was confirmed and the keys were still there. Windows has nothing to pass on, so there the word stays first, within the same deadline.
-- **No timer forces the erasure.** That would drop the writes of files that are being saved. Only waits for the network are cut.
+- **No timer forces the erasure.** That would drop the writes of files that are being saved. Only waits for the network are cut. Slow cores can still use up the 5 s, so the packages [hold the sleep itself](bugs/sleep-outruns-the-erasure.md) until the keys are gone.
 
 ## Wrong guesses
 

@@ -25,6 +25,7 @@ contents:
   - {src: completions/_lockbox, dst: /usr/share/zsh/vendor-completions/_lockbox, packager: deb}
   - {src: completions/_lockbox, dst: /usr/share/zsh/site-functions/_lockbox, packager: rpm}
   - {src: systemd/, dst: /usr/lib/systemd/system/}
+  - {src: ../lockbox-sleep.service, dst: /usr/lib/systemd/system/sleep.target.wants/lockbox-sleep.service, type: symlink}
   - {src: ../../tmpfiles.conf, dst: /usr/lib/tmpfiles.d/lockbox.conf}
   - {src: NetworkManager/50-lockbox, dst: /usr/lib/NetworkManager/dispatcher.d/pre-down.d/50-lockbox, file_info: {mode: 0755}}
   - {dst: /etc/lockbox, type: dir, file_info: {mode: 0755}}

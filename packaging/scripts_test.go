@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -30,6 +31,18 @@ func play(t *testing.T, script string, programs map[string]string, args ...strin
 }
 
 func TestTheNetworkStaysWhileADeviceHoldsASleepUp(t *testing.T) {
+	waitsForTheDevice(t, "NetworkManager/50-lockbox")
+}
+
+func TestTheMachineStaysAwakeWhileADeviceLocks(t *testing.T) {
+	unit := string(must.Get(os.ReadFile("systemd/lockbox-sleep.service")))
+	command := regexp.MustCompile(`(?m)^ExecStart=/bin/sh -c '(.*)'$`).FindStringSubmatch(unit)[1]
+	script := filepath.Join(t.TempDir(), "script")
+	must.Get(0, os.WriteFile(script, []byte(strings.ReplaceAll(command, "$$", "$")), 0o600))
+	waitsForTheDevice(t, script)
+}
+
+func waitsForTheDevice(t *testing.T, script string) {
 	for name, c := range map[string]struct {
 		sleeps, holds string // conditions on $n, the number of waits so far
 		waits         int
@@ -39,7 +52,7 @@ func TestTheNetworkStaysWhileADeviceHoldsASleepUp(t *testing.T) {
 		"it is no sleep":      {"false", "true", 0},
 		"no device runs":      {"true", "false", 0},
 	} {
-		log := play(t, "NetworkManager/50-lockbox", map[string]string{
+		log := play(t, script, map[string]string{
 			"sleep": `echo wait >>"$LOG"`,
 			"busctl": `n=$(wc -l <"$LOG"); case $* in
 				*PreparingForSleep) if ` + c.sleeps + `; then echo b true; else echo b false; fi;;

@@ -158,6 +158,9 @@ def locks():
     locked_in_time("with every packet lost")
     says("it says what did not get out", ann.run("sudo tc qdisc del dev ens2 root; lockbox status"), "had taken .* change.*No hub confirmed the lock")
     unlock()
+    nap("pid=$(systemctl --user show -p MainPID --value lockbox); kill -STOP $pid; setsid -f sh -c 'sleep 12; kill -CONT $0' $pid")
+    locked_in_time("though the device is stalled for longer than logind waits")
+    unlock()
     nap("true", lambda: lockbox("admin", "admin", "evict", "ann@example.com", "laptop", "--yes"))
     says("an eviction during a sleep seals it", ann.run("until nmcli -t -f STATE general | grep -q ^connected; do sleep 1; done; lockbox unlock"), "removed from its circle")
 

@@ -118,6 +118,7 @@ func serveLockable(ctx context.Context, cfg device.Config, notifies bool, serve 
 	defer l.watcher.Wait()
 	defer l.stopWatching()
 	l.followSleep = sync.OnceFunc(func() {
+		// The packages' lockbox-sleep.service looks for these words.
 		go logind.Follow(ctx, "Locking the folder", logind.Hooks{
 			Sleep: func(w logind.Warning) { l.sleep(ctx, w) }, Wake: func() {}, Changed: func() { l.checkSleep(l.open) },
 		})

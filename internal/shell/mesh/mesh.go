@@ -186,7 +186,12 @@ func (m *Mesh) Start(hub Hub) {
 const closeWait = 500 * time.Millisecond
 
 // Close ends every session and waits for every goroutine.
-func (m *Mesh) Close() error {
+func (m *Mesh) Close() error { return m.CloseBy(context.Background()) }
+
+// CloseBy is Close, but waits for no peer once ctx has ended.
+func (m *Mesh) CloseBy(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, closeWait)
+	defer cancel()
 	m.cancel()
 	_ = m.port.listener.Close() // fails only if it is closed already
 	m.mu.Lock()
@@ -195,7 +200,7 @@ func (m *Mesh) Close() error {
 	for _, p := range m.roster.peers {
 		if s := p.session; s != nil {
 			s.conn.Close()
-			defer time.AfterFunc(closeWait, s.conn.Reset).Stop()
+			defer context.AfterFunc(ctx, s.conn.Reset)()
 		}
 	}
 	m.mu.Unlock()
