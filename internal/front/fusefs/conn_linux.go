@@ -101,7 +101,7 @@ func newConn(fd int, fs *adapter, host mount.Host) (*conn, error) {
 			_ = c.send(make([]byte, outHeaderSize), 0, request) // as in answer
 		}
 	}
-	host.Resumable, host.ChecksModes = true, fs.allowsOthers
+	host.Resumable, host.ChecksModes, host.FallsAsleep = true, fs.allowsOthers, c.pauser.isOn
 	if fs.helper != nil {
 		host.SyncImages = func() error { return syncImages(fs.helper, host.MountPoint()) }
 		host.StartHelper = func() (mount.Helper, error) {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/base/proc"
 	"lockbox/internal/shell/logind"
 )
@@ -84,9 +85,16 @@ func (p *pauser) entrust(ids ...uint32) {
 	}
 }
 
-// stop begins with any shell that would take the process's stop for a Ctrl-Z.
+func (p *pauser) isOn() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.on
+}
+
+// stop begins with any shell that would take the process's stop for a Ctrl-Z. It spares the helpers,
+// which the last saves need: see mount.Host.FallsAsleep.
 func (p *pauser) stop(who proc.Info) {
-	if who.ID <= 1 || int(who.ID) == os.Getpid() || who.Stopped || slices.Contains(p.stopped, who.ID) {
+	if who.ID <= 1 || int(who.ID) == os.Getpid() || int(who.Parent) == os.Getpid() || who.Stopped || slices.Contains(p.stopped, who.ID) {
 		return
 	}
 	for child := who; ; {
@@ -116,8 +124,8 @@ func (p *pauser) stop(who proc.Info) {
 	}
 }
 
-// pause returns once the mount is quiet, or at the deadline.
-func (p *pauser) pause(warned, deadline time.Time) {
+// pause returns once the mount is quiet, at the deadline, or when ctx ends.
+func (p *pauser) pause(ctx context.Context, warned, deadline time.Time) {
 	p.mu.Lock()
 	p.on = true
 	for _, thread := range p.active {
@@ -126,8 +134,7 @@ func (p *pauser) pause(warned, deadline time.Time) {
 		}
 	}
 	p.mu.Unlock()
-	for time.Until(deadline) > quietTime {
-		time.Sleep(quietTime)
+	for time.Until(deadline) > quietTime && pace.Sleep(ctx, quietTime) {
 		p.mu.Lock()
 		waiting, idle := slices.Collect(maps.Keys(p.active)), time.Since(p.last)
 		p.mu.Unlock()
@@ -190,8 +197,10 @@ func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
 				return
 			}
 			c.bell.sleep()
-			c.pauser.pause(w.At, w.Deadline(finished))
-			beforeSleep()
+			c.pauser.pause(ctx, w.At, w.Deadline(finished))
+			if ctx.Err() == nil { // A mount that ends saves its files.
+				beforeSleep()
+			}
 		},
 		Wake: wake, Changed: func() {},
 	})

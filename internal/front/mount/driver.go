@@ -83,6 +83,9 @@ type Host struct {
 	Notify func(op EventOp, path string, isDir bool)
 	// SyncImages writes out the file systems that are mounted from disk images on the mount.
 	SyncImages func() error
+	// FallsAsleep reports whether programs are paused for a sleep. The Helper then takes only the steps that a save waits
+	// for, since the machine cannot sleep while it is in a request.
+	FallsAsleep func() bool
 	// RenamesStopAll says that the system serves nothing else during a rename. So one that needs a download is refused until that is done.
 	RenamesStopAll bool
 	// Resumable says that the Driver calls Admit, so that the mount can be suspended.
@@ -96,6 +99,9 @@ func (fs *FS) Attach(host Host) {
 	fs.host, fs.syncImages, fs.inotify.notify = host, host.SyncImages, host.Notify
 	if host.RenamesStopAll {
 		fs.renaming = files.FetchingApart(fs.ctx)
+	}
+	if host.FallsAsleep != nil {
+		fs.inotify.fallsAsleep = host.FallsAsleep
 	}
 	if host.AnswerEarly != nil {
 		fs.answerEarly = host.AnswerEarly

@@ -32,6 +32,8 @@ type inotifier struct {
 	table  *table
 	start  func() (Helper, error)      // nil if there is none
 	notify func(EventOp, string, bool) // see Host
+	// fallsAsleep is Host.FallsAsleep.
+	fallsAsleep func() bool
 	// attic names a directory in the root that only the helper can find. In it
 	// files go by their numbers, since they may have no name left.
 	attic  string
@@ -62,7 +64,10 @@ type scene struct {
 }
 
 func newInotifier(t *table) *inotifier {
-	return &inotifier{table: t, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{}}
+	return &inotifier{
+		table: t, attic: "." + rand.Text(), wake: make(chan struct{}, 1), queued: map[event]bool{},
+		fallsAsleep: func() bool { return false },
+	}
 }
 
 // add is called with the table's lock.
@@ -97,6 +102,7 @@ func (in *inotifier) run(ctx context.Context, dir string) {
 		select {
 		case <-ctx.Done():
 		case <-idle:
+			in.awaitWaking(ctx) // The helper closes its files as it ends.
 			in.mu.Lock()
 			in.dismiss()
 			in.mu.Unlock()
@@ -123,10 +129,18 @@ func (in *inotifier) playQueue(ctx context.Context) {
 	case <-in.table.notices.barrier():
 	}
 	for _, ev := range events {
-		if ctx.Err() == nil {
+		if in.awaitWaking(ctx) {
 			in.tell(ev)
 		}
 	}
+}
+
+// awaitWaking returns once no sleep is under way, and reports whether ctx is still alive.
+func (in *inotifier) awaitWaking(ctx context.Context) bool {
+	for ctx.Err() == nil && in.fallsAsleep() {
+		pace.Sleep(ctx, eventDelay)
+	}
+	return ctx.Err() == nil
 }
 
 // tell plays one event. The kernel refuses to repeat a move whose new name a program has

@@ -193,3 +193,38 @@ func TestALockLeavesAWaitingCopyUnfinished(t *testing.T) {
 	c.expect("report", "whole")
 	c.awaitOutput(`cat report*unfinished*`, "part")
 }
+
+func TestMappedWritesAreSavedWhileProgramsArePaused(t *testing.T) {
+	need(t, "dbus-daemon", "python3")
+	w := proctest.New(t)
+	a, logind := newDevice(t, w, "laptop"), w.Logind()
+	a.Env = append(a.Env, logind.Env)
+	a.Init()
+	a.up()
+	a.write("f", "old")
+	writer := a.start(`exec python3 -uc "$1"`, `
+import mmap, os
+m = mmap.mmap(os.open("f", os.O_RDWR), 0)
+assert m[:] == b"old" # so that the store makes no request
+print("mapped")
+input()
+m[:] = b"new"
+print("written")
+input()`)
+	writer.await("mapped")
+	other := a.start(`echo began; while true > busy; do :; done 2> /dev/null`)
+	other.await("began")
+	released := logind.Inhibited("Pausing the programs that use the folder")
+	logind.Announce(true)
+	other.awaitStopped(w, true)
+	released()
+	fmt.Fprintln(writer.in)
+	writer.await("written")
+	if a.Run("sync", "--wait", "saved"); a.Cat("f") != "new" {
+		t.Error("the mapped write was not saved")
+	}
+	if status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", other.Process.Pid)); !strings.Contains(string(status), "State:\tT") {
+		t.Error("it was saved only once the device had given the sleep up")
+	}
+	logind.Announce(false)
+}
