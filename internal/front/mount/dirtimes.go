@@ -102,6 +102,28 @@ func (dt *dirTimes) save(mark files.Mark) {
 	_ = writeDirTimes(disk.Dir(dt.home), dt.sealer, plain)
 }
 
+// dated records that a program has set a directory's time.
+func (t *table) dated(dir *node) {
+	delete(t.touched, dir.dir.id)
+	for f := range t.held {
+		f.redates = f.redates || f.node.parent == dir && !f.node.stored.exists()
+	}
+}
+
+// redate sets a directory's time again, after the first version of a file that was made before it was set. Other devices
+// and the next run go by the order of versions, and even a file that has been closed may be saved only at its release.
+func (t *table) redate(dir *node, by program) {
+	if _, moved := t.touched[dir.dir.id]; moved || dir.parent == nil || !dir.attached() {
+		return
+	}
+	e, err := dir.parent.dir.view.Stat(t.ctx, dir.name)
+	if err != nil || !dir.is(&e) || e.MTime != dir.mtime {
+		return
+	}
+	defer t.own(dir.spot)()
+	_, _ = t.made(dir.parent.dir.view.By(by.writer()).SetAttrs(t.ctx, dir.name, folder.Attrs{MTime: &dir.mtime})) // Otherwise its time is later there.
+}
+
 func readDirTimes(home disk.FS, sealer cipher.AEAD) ([]byte, error) {
 	data, err := disk.ReadFile(home, dirTimesName)
 	if err != nil {

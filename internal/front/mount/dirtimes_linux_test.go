@@ -56,3 +56,18 @@ func TestDirectoriesKeepTheirTimesAcrossRuns(t *testing.T) {
 		t.Errorf("a time that was set is now %v, %v", info.ModTime(), err)
 	}
 }
+
+// A file's release can be served after the calls that follow its close. Holding it open makes that certain.
+func TestAFileThatIsSavedLateLeavesItsDirectorysTime(t *testing.T) {
+	a, b := pair(t)
+	a.sh(`mkdir new; exec 3> new/f; touch -d 2003-03-03 new`)
+	sync(a, b)
+	a.kill()
+	a.up()
+	for _, d := range []*device{a, b} {
+		info, err := os.Stat(d.path("new"))
+		if must(t, err); info.ModTime().Year() != 2003 {
+			t.Errorf("on %s, a time that was set is now %v", d.Name, info.ModTime())
+		}
+	}
+}
