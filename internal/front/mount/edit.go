@@ -2,6 +2,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/content"
@@ -46,7 +47,7 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 			f.source.Lend(f.lease)
 		}
 		f.editor = ch.folder.NewEditor(f.lease, f.base)
-		f.inherited = f.base.Size
+		f.inherited, f.draftSince = f.base.Size, time.Now() // It may have had a draft while it was empty.
 	}
 	f.saved = false
 	before := f.editor.Changes()

@@ -30,3 +30,21 @@ func TestAKillJustAfterAFileIsEmptiedLeavesItWhole(t *testing.T) {
 	a.killAfter(`os.ftruncate(os.open("f", os.O_RDWR), 0)`)
 	a.expect("f", "old")
 }
+
+// The second descriptor holds back the file's release, as a kill may.
+func TestAKillKeepsAnEmptyFileThatWasClosed(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write(".lockboxignore", "*.key\n")
+	sync(a, b)
+	a.killAfter(`
+os.mkdir("d")
+for name in "d/kept", "d/ignored.key", "d/removed", "d/moved":
+    f = os.open(name, os.O_WRONLY | os.O_CREAT, 0o600)
+    os.dup(f)
+    os.close(f)
+os.remove("d/removed")
+os.rename("d/moved", "d/renamed")`)
+	sync(a, b)
+	a.awaitOutput(`echo $(stat -c %n:%s:%a d/*) | tr -d '\n'`, "d/ignored.key:0:600 d/kept:0:600 d/renamed:0:600")
+	b.awaitOutput(`echo d/* | tr -d '\n'`, "d/kept d/renamed")
+}

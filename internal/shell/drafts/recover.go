@@ -258,7 +258,7 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 		return nil, err
 	}
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
-	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
+	justBegun := r.isNew && s.Size > 0 && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
 	isLog, outdated := d.inUnit(&at)
 	r.beside = d.pastDamage || outdated || (s.Early || justBegun) && !isLog || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
 	r.beside = r.beside && !hasBytes(&at.now, r.Content)
