@@ -13,6 +13,6 @@ and one that puts two files by turns had the first skipped. The manual promises 
 
 **Cost.** At most one spare copy for each `get` to a new place, and only where unknown local files are put one after another.
 
-**Left.** Copies that were made with `cp` or `cat`, or got to one place and both moved, are not counted, which is [an open bug](../../test/known/testdata/second-unknown-copy-replaces-firsts-edit.py). Counting each `cat` and `get` would still miss `cp`. A moved copy counts as made from the device's last `get` of that path, which may be a later one. Going by the first would give each `cat f > x; put x f` a spare copy.
+**Left.** Copies that were made with `cp` or `cat`, or got to one place and both moved, are not counted, and got [a rule of their own](second-unknown-copy-replaces-firsts-edit.md). A moved copy counts as made from the device's last `get` of that path, which may be a later one. Going by the first would give each `cat f > x; put x f` a spare copy.
 
 **Test.** `TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved`.

@@ -238,10 +238,41 @@ func TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved(t *testing.T) {
 	}
 	wantVersions(t, contents(t, a), names...)
 
-	for _, name := range []string{"first", "second", "third"} { // With no copy left to come, new local files take turns again.
+	for _, name := range []string{"first", "second", "third"} { // A new local file replaces what has just been read.
 		putCopy(a, w.WriteFile(name, name), "t/f")
+		a.Cat("t/f")
 	}
 	if all := slices.Collect(maps.Values(contents(t, a))); slices.Contains(all, "first") || slices.Contains(all, "second") {
 		t.Errorf("the folder has %q", all)
 	}
+}
+
+func TestEachOfSeveralEditedCopiesIsKeptThoughNoCommandMadeThem(t *testing.T) {
+	w, a, _ := pair(t)
+	a.Put("f", "base")
+	a.Cat("f")
+	for _, name := range []string{"one", "two", "three"} {
+		putCopy(a, w.WriteFile(name, name), "f")
+	}
+	wantVersions(t, contents(t, a), "one", "two", "three")
+
+	// A copy that is edited again drops no other's edit.
+	a.Put("g", "base")
+	a.Cat("g")
+	putCopy(a, w.WriteFile("first", "first"), "g")
+	putCopy(a, w.WriteFile("second", "second"), "g")
+	putCopy(a, w.WriteFile("first", "first again"), "g")
+	if all := slices.Collect(maps.Values(contents(t, a))); !slices.Contains(all, "second") || !slices.Contains(all, "first again") {
+		t.Errorf("the folder has %q", all)
+	}
+}
+
+func TestNewLocalFilesTakeTurnsAtAPathThatIsNeverOrAlwaysRead(t *testing.T) {
+	w, a, _ := pair(t)
+	for _, name := range []string{"one", "two", "three"} {
+		putCopy(a, w.WriteFile(name, name), "never")
+		putCopy(a, w.Path(name), "always")
+		a.Cat("always")
+	}
+	wantFiles(t, map[string]string{"never": "three", "always": "three"}, a)
 }
