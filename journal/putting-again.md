@@ -77,3 +77,15 @@ That disk is ext4 with no journal, which may be avoiding the inodes that it has 
 One `syncfs` before the renames might close the rest of the gap. It would also wait for every other program's writes.
 
 Three small things still cost as much as the folder is large: the page of deleted files and a search walk all of it, and each `pin` sorts every version again. All work in steps, and hold up nothing else.
+
+## Doing without the lease
+
+A lease makes another program's `open` for writing with `O_NONBLOCK` fail, if that falls between two system calls of `put`. No way without it was found that is as safe.
+
+| Option | Why not |
+|---|---|
+| Write the file's dirty pages out before reading it | The next store to a mapping then moves the change time. But a `write` moves that time as it begins, and may go on for seconds. On ext4, `put` can read beside it, and would stamp bytes that are about to change. In a trial, the last byte of a 400 MB write changed over 40 ms after the time had, which then stayed. |
+| Look through `/proc` for writers | It misses other users' programs and other namespaces, and costs more than reading a small file. |
+| No stamps | Every `put` reads every byte again. |
+
+A refused `open` tells its program so. A wrong stamp leaves an edit unsent under "synced". So the lease stays.
