@@ -12,7 +12,7 @@
 | An extended attribute | A stick may not keep it, an editor drops it, and `cp -a` would carry it into synced files. |
 | Adding to the exported `.lockboxignore` | That would sync the names of ignored files. |
 
-**Left.** A `put` of a part of an export heeds the list above it, but no rules file above it, and the list has only what those do not cover. `cp` onto the mount does not heed the list. Both are [open](../../test/known/testdata/export-brought-back-sends-ignored-files.py). A file whose path is synced by then is put as that file.
+**Left.** A part of an export, and a copy onto the mount, were [dealt with later](export-brought-back-sends-ignored-files.md). A file whose path is synced by then is put as that file.
 
 **Not found.** A leak through a hard link had been suspected by reading. Twelve ways of moving and writing a linked, ignored file sent only the name that was moved to where no rule covers it.
 

@@ -16,12 +16,9 @@ import (
 // A local tree can have rules that are in no rules file of the folder: an edited one that get has set aside,
 // and an export's list. What they cover is put as ignored, for as long as they are there.
 
-// keptName is that of an export's list. Any rules cover it, so the folder never has it.
-const keptName = ignore.FileName + ".ignored-here-export"
-
 // withKept adds a directory's list, and what get has set aside of its rules files.
 func (r *localRules) withKept(top, dir string, rules []*Item) *localRules {
-	names := []string{path.Join(dir, keptName)}
+	names := []string{path.Join(dir, ignore.ExportList)}
 	for _, it := range rules {
 		in, name := path.Split(it.Path)
 		entries, _ := os.ReadDir(filepath.Join(top, filepath.FromSlash(in))) // Its own scan meets any failure.
@@ -50,7 +47,7 @@ type treeRules struct {
 	above     []outerList
 }
 
-// An outerList is that of an export of which a tree is a part.
+// An outerList has the list of an export of which a tree is a part, or the export's rules above the tree.
 type outerList struct {
 	rules *localRules
 	top   string // the tree's path in the export
@@ -64,8 +61,9 @@ func listsAbove(top string) (lists []outerList, _ error) {
 	}
 	for within := ""; err == nil && dir != filepath.Dir(dir); {
 		dir, within = filepath.Dir(dir), path.Join(filepath.Base(dir), within)
-		if rules := (*localRules)(nil).withKept(dir, ".", nil); rules != nil {
-			lists = append(lists, outerList{rules, within})
+		if isRegular(filepath.Join(dir, ignore.ExportList)) {
+			r := rulesIn(dir, path.Dir(within), map[string]treeRules{})
+			lists = append(lists, outerList{r.kept, within}, outerList{r.own, within})
 		}
 	}
 	return lists, err
@@ -75,7 +73,7 @@ func listsAbove(top string) (lists []outerList, _ error) {
 func (r treeRules) covering(name string, isDir bool) string {
 	listed := func(l outerList) bool { return l.rules.covering(path.Join(l.top, name), isDir) != "" }
 	if r.kept.covering(name, isDir) != "" || slices.ContainsFunc(r.above, listed) {
-		return keptName
+		return ignore.ExportList
 	}
 	return r.own.covering(name, isDir)
 }
@@ -101,10 +99,11 @@ func rulesIn(top, dir string, known map[string]treeRules) treeRules {
 var asPattern = strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, " ", `\ `, "\n", "?", "\r", "?")
 
 // KeepIgnored lists, at the top of a local tree, those of some ignored items that its rules do not cover.
-// It returns the list's path, or "" if it has had nothing to add.
+// It returns the list's path, or "" if it has had nothing to add. Even then a list marks the top, for a put of a part.
 func KeepIgnored(top string, items []*Item) (list string, _ error) {
 	slices.SortFunc(items, func(a, b *Item) int { return cmp.Compare(a.Path, b.Path) })
 	known, listed, text := map[string]treeRules{}, map[string]bool{}, ""
+	ruled := false
 	for _, it := range items {
 		dir, isDir := path.Dir(it.Path), it.Mode.IsDir()
 		switch {
@@ -113,14 +112,21 @@ func KeepIgnored(top string, items []*Item) (list string, _ error) {
 			listed[it.Path] = true
 		case rulesIn(top, dir, known).covering(it.Path, isDir) == "":
 			listed[it.Path], text = true, text+"/"+asPattern.Replace(it.Path)+"\n"
+		default:
+			ruled = true
 		}
 	}
-	if text == "" {
+	file := filepath.Join(top, ignore.ExportList)
+	earlier, _ := os.ReadFile(file) // There is usually none.
+	switch {
+	case text != "":
+		list = file
+	case ruled && len(earlier) == 0:
+		text = "# What the rules in this export cover stays ignored, even if only a part of it is brought back.\n"
+	default:
 		return "", nil
 	}
-	list = filepath.Join(top, keptName)
-	earlier, _ := os.ReadFile(list) // There is usually none.
-	err := os.WriteFile(list, append(earlier, text...), 0o600)
+	err := os.WriteFile(file, append(earlier, text...), 0o600)
 	if len(earlier)+len(text) > ignore.MaxSize {
 		err = errors.Join(err, errors.New("the list is too long to apply"))
 	}

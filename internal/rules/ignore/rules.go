@@ -19,6 +19,10 @@ import (
 // FileName is the name of a file that says what to ignore in and below its directory.
 const FileName = ".lockboxignore"
 
+// ExportList is the name of a file at the top of an export that has ignored files. It has rules for those that the
+// export's own do not cover. Any rules cover it, so the folder never has it.
+const ExportList = FileName + ".ignored-here-export"
+
 // A Level is one directory's rules file and its conflict copies.
 type Level struct {
 	Dir string // "" for the root

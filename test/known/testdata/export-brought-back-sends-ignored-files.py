@@ -1,7 +1,7 @@
 """A's project has two ignored files. One's rule is at the project's top, and the other's is above that. The project is exported.
-B copies the export onto its mount, and puts one of the export's directories.
+B brings the export onto its mount through a pipe, with `tar`.
 Promised: the content of an ignored file is never sent.
-What happens: the mount does not heed the export's list, and `put` reads no rules file above what it is given. A gets both files.
+What happens: the mount cannot see where the files come from, and takes the export's list for no rules file. A gets the second file.
 With CONTROL=1 B puts the export's top."""
 
 from mount_lib import *
@@ -18,8 +18,7 @@ with world() as w:
     if CONTROL:
         b.run("put", out, "whole", "--wait", "saved")
     else:
-        sh(f"cp -r {out} copied", b.mount)
-        b.run("put", out / "d", "part", "--wait", "saved")
+        sh(f"mkdir copied; tar c -C {out} . | tar x -C copied", b.mount)
     a.up()
     sync(b, a)
     got = {path: data for path, data in a.folder().items() if not path.startswith("work/")}
