@@ -44,6 +44,19 @@ func (r *Replica) Earlier(e *folder.Entry) {
 	}
 }
 
+// askForCurrent has a member deposit the version that an opened entry stands in for, if it does.
+func (r *Replica) askForCurrent(e *folder.Entry) {
+	tree := r.archive.tree
+	if !tree.Past.Has(e.Dot) {
+		return
+	}
+	if current, err := tree.At(e.Parent).Lookup(e.Name); err == nil {
+		if old := r.lastWhole(&current); old != nil && old.Dot == e.Dot {
+			r.depot.noteMissed(current.Dot)
+		}
+	}
+}
+
 // outrun reports whether the program that gave e its bytes has since saved another file, which can be read here.
 func (r *Replica) outrun(e *folder.Entry) bool {
 	return !r.cfg.Salvage && slices.ContainsFunc(r.archive.editsUnder(&e.Meta), func(v *folder.Version) bool {

@@ -403,3 +403,32 @@ func TestNothingStandsInBesideALaterSaveOfTheSameProgram(t *testing.T) {
 		}
 	}
 }
+
+func TestOpeningAStandInAsksTheDepotForTheCurrentVersion(t *testing.T) {
+	w, n := newTown(t, "a", "b", "metered")
+	c, edited := n[2], random(3<<20)
+	w.connectAll()
+	old := n[0].put("f", random(200<<10)).Versions[0]
+	w.run(time.Second)
+	c.SetMetered(true)
+	w.connectAll()
+	n[0].put("f", edited)
+	w.run(5 * time.Second)
+	for _, each := range n {
+		w.isolate(each)
+	}
+	w.visit(c)
+	w.sit(n[0])
+	w.visit(c, func() {
+		c.wantStandIn("f", old)
+		lease := c.Lease(lane.Urgent)
+		defer lease.Release()
+		must.Get(0, c.View(func(tree *folder.Tree) {
+			e := must.Get(tree.Lookup("f"))
+			c.Earlier(&e)
+			lease.PinEntry(&e)
+		}))
+	})
+	w.sit(n[0])
+	w.visit(c, func() { c.wantFile("f", edited) })
+}

@@ -109,6 +109,7 @@ func (l *Lease) Pin(ref content.Ref) { l.r.leases.Add(&l.holder, ref, causal.Dot
 func (l *Lease) PinEntry(e *folder.Entry) {
 	l.r.leases.Add(&l.holder, e.Content, e.Dot)
 	l.r.cache.opened(e.Version)
+	l.r.askForCurrent(e)
 	l.unserved.Store(!l.r.committer.has(e.Dot))
 }
 
