@@ -96,7 +96,7 @@ func (r *Replica) crossed(among causal.Set) (bytes int64) {
 		ranges[p.Dot] = ranges[p.Dot].With(p.Range)
 	}
 	for d, some := range ranges {
-		if among.Has(d) {
+		if len(r.heirsOf(d, among, hasContentOf)) > 0 {
 			bytes += some.Size()
 		}
 	}

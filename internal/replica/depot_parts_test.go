@@ -367,3 +367,30 @@ func TestThePartsOfAFileGoInTheSittingThatDeletesIt(t *testing.T) {
 		t.Fatalf("%d parts stay", len(parts))
 	}
 }
+
+func TestAFileInPartsIsNamedAfterAMoveOverAnother(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop := n[0]
+	w.together(laptop, n[1], func() { laptop.put("video", random(100)) })
+	laptop.put("temp", random(2*tight))
+	w.dial(laptop)
+	w.run(time.Second)
+	laptop.move("temp", "video")
+	w.run(time.Minute)
+	if s := laptop.Status(); !slices.Equal(s.TooLarge, []string{"video"}) || s.Depot.Waiting.Done < tight/2 {
+		t.Fatalf("it names %q, and has sent %d bytes", s.TooLarge, s.Depot.Waiting.Done)
+	}
+}
+
+func TestAFileInPartsIsNamedAfterItHasGrown(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, start := n[0], random(2*tight)
+	laptop.put("video", start)
+	w.dial(laptop)
+	w.run(time.Second)
+	laptop.put("video", append(start, random(tight)...))
+	w.run(time.Second)
+	if got := laptop.Status().TooLarge; !slices.Equal(got, []string{"video"}) {
+		t.Fatalf("it names %q", got)
+	}
+}

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/stakes"
 )
 
@@ -56,10 +57,30 @@ func (e *TooLarge) Error() string {
 // Is lets it be retried and waited for like any want of room.
 func (e *TooLarge) Is(target error) bool { return target == ErrDepotFull }
 
-// tooLarge names the file that the depot has refused for its size, if it is among some versions.
+// tooLarge names the file that the depot has refused for its size, if it is among some versions. It may have grown since.
 func (r *Replica) tooLarge(among causal.Set) []string {
 	if e, ok := errors.AsType[*TooLarge](r.depot.refusal); ok {
-		return somePaths(r.archive.tree, among.Intersect(causal.SetOf(e.Dot)))
+		return somePaths(r.archive.tree, r.heirsOf(e.Dot, among, func(old, v *folder.Version) bool {
+			return hasContentOf(old, v) || v.File == old.File && v.Content.Size > old.Content.Size
+		}))
 	}
 	return nil
+}
+
+// hasContentOf holds for a file that another has been moved over.
+func hasContentOf(old, v *folder.Version) bool { return v.Content == old.Content }
+
+// heirsOf returns a version if it is among some, and otherwise those of the first of them that have taken its place.
+func (r *Replica) heirsOf(d causal.Dot, among causal.Set, inherits func(old, v *folder.Version) bool) (dots causal.Set) {
+	tree := r.archive.tree
+	if among.Has(d) {
+		return causal.SetOf(d)
+	} else if old := tree.Get(d); old != nil {
+		for v := range tree.Each(causal.SetOf(among.Intersect(tree.Files).Take(step)...)) {
+			if inherits(old, v) {
+				dots.Add(v.Dot)
+			}
+		}
+	}
+	return dots
 }
