@@ -23,4 +23,7 @@ So on slow cores the network already got nothing, and no share of the 5 s would 
 **Fix.** The packages install and enable `lockbox-sleep.service`. An archive's user copies it, and otherwise has logind's limit alone.
 Two waits have gone too. The mount's pause went on after a lock had begun, for 0.2 s or until its requests had ended. Sessions with peers got 0.5 s to close after the network's time was up.
 
+With the unit, and 2, 4, 4, 6 and 8 busy loops, the locks took 4.9, 9.9, 10.2, 9.3 and 16.0 s. Each came before the sleep, and each said what had not got out.
+The first failure had also lacked that message. Starved cores did not repeat that, with or without the unit.
+
 **Tests.** `TestTheMachineStaysAwakeWhileADeviceLocks`. The guest stops the device for 12 s as the sleep is announced, and wants the keys erased first.
