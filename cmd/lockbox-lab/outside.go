@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,7 +32,10 @@ type outsideCommand struct {
 	Shifts  bool          `help:"Add rounds in which the devices are never on together. Every seed then has hubs."`
 	Bucket  bool          `help:"Keep the depots in a SeaweedFS that is slow, full and unreachable. It needs root and weed."`
 	Caches  bool          `help:"Play the drawn rounds with small caches, where they cost no file both of its copies."`
-	From    string        `type:"existingfile" help:"An earlier release, from which hubs and devices upgrade in the first round."`
+	From    string        `type:"existingfile" xor:"release" help:"An earlier release, from which hubs and devices upgrade in the first round."`
+	Mixed   string        `type:"existingfile" xor:"release" help:"Release 0.3.1, which every other device runs until a rescue."`
+	Tight   bool          `help:"Give the rounds in shifts large files, a small quota and a spare that stays off. It implies --shifts."`
+	Rescue  bool          `help:"End with a round in shifts in which a new machine is rescued. Every seed then has hubs."`
 	Locks   bool          `help:"Lock and unlock devices, as one of the lesser faults."`
 	Liar    string        `type:"existingdir" placeholder:"CHECKOUT" help:"Build a program that lies about its copies from this checkout, for one member to run in every other round."`
 	Dir     string        `default:"." type:"existingdir" help:"Where a failed run leaves its record and logs."`
@@ -42,6 +46,10 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 	if c.Record != "" {
 		return c.rejudge()
 	}
+	if c.Rescue && c.Clocks != "" {
+		return errors.New("a rescue is given a time by the lost device's clock: leave out --clocks or --rescue")
+	}
+	c.Shifts = c.Shifts || c.Tight
 	var liar string
 	dir, err := os.MkdirTemp("", "lockbox-altered-")
 	if err != nil {
@@ -63,9 +71,9 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 		o := outside.Options{
 			Binary: c.Lockbox, Seed: seed, Events: c.Events, Step: c.Step,
 			Mount: c.Mount, Loss: c.Loss, Rough: c.Rough, Disks: c.Disks, Locks: c.Locks, From: c.From, Liar: liar,
-			Bucket: c.Bucket, Clocks: c.Clocks != "",
+			Bucket: c.Bucket, Clocks: c.Clocks != "", Mixed: c.Mixed,
 		}
-		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 || c.Shifts {
+		if o.Logs = filepath.Join(c.Dir, fmt.Sprint("outside-", seed)); seed%3 != 0 || c.Shifts || c.Rescue {
 			o.Hubs = 3
 		}
 		if o.Events == nil {
@@ -78,6 +86,12 @@ func (c *outsideCommand) Run(ctx context.Context) error {
 			}
 			if c.Shifts {
 				o.Events = outside.WithShifts(o, o.Events)
+			}
+			if c.Rescue {
+				o.Events = append(o.Events, []string{"rescue", "rescue", "rescue-all"}[seed%3])
+			}
+			if c.Tight {
+				o.Events = outside.WithTightQuota(o.Events)
 			}
 			if c.From != "" {
 				o.Events = append([]string{[]string{"upgrade", "upgrade-evict"}[seed%2]}, o.Events...)
@@ -133,8 +147,9 @@ func passes(t *trace.Trace) bool {
 	violations := judge.Judge(t)
 	deposited := slices.DeleteFunc(slices.Clone(t.Changes), func(c trace.Change) bool { return c.DepositedAt == 0 })
 	collected := slices.DeleteFunc(slices.Clone(t.Collections), func(c trace.Collection) bool { return c.Hubs == nil })
-	fmt.Printf("seed %d: %d changes, %d deposits, %d collections, %d reads, %d outages, %d disks lost, %d membership changes: %d violations\n",
-		t.Seed, len(t.Changes), len(deposited), len(collected), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships), len(violations))
+	fmt.Printf("seed %d: %d changes, %d deposits, %d collections, %d reads, %d outages, %d disks lost, %d membership changes, %d crossings, %d rescues: %d violations\n",
+		t.Seed, len(t.Changes), len(deposited), len(collected), len(t.Reads), len(t.Outages), len(t.Losses), len(t.Memberships),
+		len(t.Crossings), len(t.Rescues), len(violations))
 	counts := map[judge.Rule]int{}
 	for _, v := range violations {
 		if counts[v.Rule]++; counts[v.Rule] <= shown {

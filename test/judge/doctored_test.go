@@ -46,7 +46,7 @@ type fault struct {
 	doctor doctor
 }
 
-var faults = slices.Concat(sceneFaults, depotFaults, []fault{
+var faults = slices.Concat(sceneFaults, depotFaults, roomFaults, rescueFaults, []fault{
 	{"a synced file is gone", writeLost, noteGone},
 	{"so too with its writer's disk", writeLost, all(noteGone, emptied(1400, "a"))},
 	{"so too with two others' disks", writeLost, all(noteGone, emptied(1150, "b"), emptied(1150, "c"))},
@@ -190,7 +190,7 @@ type excuse struct {
 	fault, excuse doctor
 }
 
-var excuses = slices.Concat(sceneExcuses, depotExcuses, []excuse{
+var excuses = slices.Concat(sceneExcuses, depotExcuses, roomExcuses, rescueExcuses, []excuse{
 	{"it was deleted", writeLost, noteGone, changes(1400, "b", trace.Saved, note, none)},
 	{"a deletion got no answer", writeLost, noteGone, changes(1400, "b", failed, note, none)},
 	{"the mark is there", markLost, marked, func(t *trace.Trace) { t.Audits[1].Marks, t.Audits[2].Marks = []string{"m"}, []string{"m"} }},

@@ -8,6 +8,7 @@
 //	space.go                ignored files, small caches and full disks
 //	secrets.go              ignored files whose rules change
 //	depot.go                what a depot must keep, and for whom
+//	room.go, rescue.go      what a tight quota must let through, and a rescue give
 //	undo.go, policy.go      what is left of a theft
 //	honest.go, reads.go     what a client may be told
 //	agreed.go, hubs.go      what devices and hubs may say of the circle
@@ -85,6 +86,8 @@ func Judge(t *trace.Trace) []Violation {
 	j.intrusions()
 	j.admissions()
 	j.depots()
+	j.room()
+	j.rescues()
 	j.claims()
 	j.rosters()
 	j.guesses()

@@ -67,11 +67,14 @@ func (r *run) audit() {
 // their directories has rules of its own in the judge.
 func (r *run) noteUnrecorded(v trace.View) {
 	for _, f := range v.Files {
-		within := func(dir string) bool { return strings.HasPrefix(f.Path, dir) }
-		if slices.ContainsFunc([]string{blindDir, undoDir, secretsDir}, within) && !slices.Contains(r.trace.Unrecorded, f.Path) {
+		if unrecorded(f.Path) && !slices.Contains(r.trace.Unrecorded, f.Path) {
 			r.trace.Unrecorded = append(r.trace.Unrecorded, f.Path)
 		}
 	}
+}
+
+func unrecorded(path string) bool {
+	return slices.ContainsFunc([]string{blindDir, undoDir, secretsDir}, func(dir string) bool { return strings.HasPrefix(path, dir) })
 }
 
 // sync has a member sync. If a device was lost with the only copy of a change, it may say

@@ -58,7 +58,9 @@ func (r *run) addClients(m *machine) {
 	rest := r.Step / 4
 	repeat := func(rest time.Duration, step func()) {
 		r.load.repeat(rest, func() {
-			if !m.asleep.Load() {
+			m.working.RLock()
+			defer m.working.RUnlock()
+			if !m.asleep.Load() && !r.idle.Load() {
 				step()
 			}
 		})
@@ -75,10 +77,20 @@ func (r *run) addClients(m *machine) {
 	if r.ruled() && r.mayIgnore(m) {
 		repeat(2*rest, r.newClient(m, 6).saveIgnored)
 	}
+	if r.squeeze != nil {
+		repeat(2*r.Step, r.newClient(m, 16).saveLarge)
+	}
 	if m.mount != "" {
 		repeat(rest, r.newClient(m, 5).editSlowly)
 		repeat(2*rest, r.newClient(m, 7).writeBlindly)
 	}
+}
+
+// stopWork has no client start anything more, and waits for those of a device that is awake.
+func (r *run) stopWork(m *machine) {
+	r.idle.Store(true)
+	m.working.Lock()
+	defer m.working.Unlock()
 }
 
 func (r *run) stopLoad() {
@@ -170,7 +182,7 @@ func (c *client) send(via string, change trace.Change, do func(level string) ans
 func waiting(level string) string { return "wait=" + level + "&timeout=" + patience }
 
 func (c *client) put(via string, old trace.Item, path string, content []byte, etag string) trace.Outcome {
-	return c.send(via, trace.Change{Old: old, New: trace.Item{Path: path, Sum: sum(content)}}, func(level string) answer {
+	return c.send(via, trace.Change{Old: old, New: trace.Item{Path: path, Sum: sum(content)}, Size: len(content)}, func(level string) answer {
 		switch via {
 		case "cli":
 			return c.m.command(content, "put", "-", path, "--wait", level, "--timeout", patience)

@@ -27,6 +27,7 @@ type machine struct {
 	*proctest.Node
 	hub             bool
 	id              string
+	program         string // the one that is installed
 	mount           string
 	disk            *proctest.Disk // nil without Options.Disks
 	cache           []string       // the flags that limit it
@@ -43,7 +44,8 @@ type machine struct {
 	// Programs on one machine that edit one file through the mount would overwrite
 	// each other, as on any disk, so they take turns.
 	editing [sharedFiles]sync.RWMutex
-	saving  sync.Mutex // keeps the disk in place while the slow editor saves
+	working sync.RWMutex // each client holds it for a step
+	saving  sync.Mutex   // keeps the disk in place while the slow editor saves
 }
 
 func (r *run) newMachine() *machine {
@@ -53,7 +55,11 @@ func (r *run) newMachine() *machine {
 		m.mount = m.Home + ".mount"
 	}
 	m.Program = m.Home + ".program"
-	r.install(m, r.program)
+	if r.Mixed != "" && len(r.all)%2 == 1 {
+		r.install(m, r.Mixed)
+	} else {
+		r.install(m, r.program)
+	}
 	if r.Disks {
 		r.giveDisk(m)
 	}

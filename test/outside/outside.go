@@ -50,6 +50,8 @@ type Options struct {
 	Liar string
 	// From is an earlier release, which devices, hubs and the admin run until the event "upgrade".
 	From string
+	// Mixed is a release with no standbys, which every other device runs until a rescue's round.
+	Mixed string
 	// Logs is a directory for the daemons' logs, or empty.
 	Logs string
 }
@@ -85,7 +87,9 @@ type run struct {
 	vouchedFor int
 
 	inShifts    atomic.Bool
-	authorsLost uint64 // at the end of such rounds
+	idle        atomic.Bool // no client starts anything
+	squeeze     *squeeze    // in a round with a tight quota
+	authorsLost uint64      // at the end of such rounds
 
 	marks atomic.Int64 // counts the changes to unread files
 
@@ -129,6 +133,9 @@ func (r *run) found() {
 		}
 		if r.Disks || r.Bucket || r.Clocks {
 			r.equipHubs()
+		}
+		if r.Mixed != "" {
+			r.org.WithoutStandbys()
 		}
 		r.org.Admin.Run("admin", "enrol", user, "--out", r.world.Path("enrolment"))
 		flags = append(flags, "--enrol", r.world.Path("enrolment"))

@@ -18,6 +18,8 @@ const (
 	relayed = "relayed-"
 	// cached, before that, has its round played and audited with small caches.
 	cached = "cached-"
+	// tight, before an event in shifts, gives its round large files, a small quota and a spare that stays off.
+	tight = "tight-"
 )
 
 // An event happens once in a round, among the lesser faults.
@@ -82,6 +84,9 @@ var events = map[string]event{
 	"depot-full":     inShifts((*run).fillHubs, 0),
 	"depot-bucket":   inShifts((*run).strandInBucket, 0),
 
+	"rescue":     rescuing(false),
+	"rescue-all": rescuing(true),
+
 	"evict":          {do: (*run).evict},
 	"evict-blackout": {do: func(r *run) { r.evict(); r.blackout() }},
 	"join":           {do: func(r *run) { r.join(r.newMachine(), pick(r.rng, r.members)) }},
@@ -111,7 +116,7 @@ func Draw(seed uint64, rounds int) (names []string) {
 func WithShifts(o Options, names []string) (all []string) {
 	rng := rand.New(rand.NewPCG(o.Seed, 3))
 	choice := slices.DeleteFunc(Events(), func(name string) bool {
-		return !events[name].shifts || name == "depot-full" && !o.Disks || name == "depot-bucket" && !o.Bucket
+		return !strings.HasPrefix(name, "depot") || name == "depot-full" && !o.Disks || name == "depot-bucket" && !o.Bucket
 	})
 	for _, name := range names {
 		all = append(all, pick(rng, choice), name)
@@ -119,12 +124,24 @@ func WithShifts(o Options, names []string) (all []string) {
 	return all
 }
 
+// WithTightQuota makes the rounds in shifts tight, but for the one that sets a quota of its own.
+func WithTightQuota(names []string) (changed []string) {
+	for _, name := range names {
+		if events[name].shifts && name != "depot-quota" {
+			name = tight + name
+		}
+		changed = append(changed, name)
+	}
+	return changed
+}
+
 // playRound plays one round, and audits it.
 func (r *run) playRound(name string) {
 	name, small := strings.CutPrefix(name, cached)
 	name, walled := strings.CutPrefix(name, relayed)
+	name, squeezed := strings.CutPrefix(name, tight)
 	e, known := events[name]
-	if !known {
+	if !known || squeezed && !e.shifts {
 		r.t.Fatalf("no event is called %q: choose from %q", name, Events())
 	}
 	r.resolveConflicts()
@@ -135,6 +152,9 @@ func (r *run) playRound(name string) {
 	}
 	if e.before != nil {
 		e.before(r)
+	}
+	if squeezed && r.org != nil {
+		r.tighten()
 	}
 	if small {
 		r.limitCaches(some(r.rng, r.members, len(r.members)-r.rng.IntN(2)))
@@ -164,6 +184,10 @@ func (r *run) playRound(name string) {
 	time.Sleep(r.Step)
 	r.restoreAll()
 	r.audit()
+	r.idle.Store(false)
+	if r.squeeze != nil {
+		r.loosen()
+	}
 	r.lowerWall()
 	if slices.ContainsFunc(r.all, func(m *machine) bool { return m.cache != nil }) {
 		r.liftCaches()

@@ -20,10 +20,13 @@ const lastWork = canary + "-last-"
 // inShifts is the event of a round whose members are never on together. The hubs suffer
 // a fault twice: under load, and when only they have the last work of a lost device.
 func inShifts(fault func(*run), after time.Duration) event {
-	return event{byName: true, shifts: true, do: func(r *run) { r.workShifts(fault, after) }}
+	return event{byName: true, shifts: true, do: func(r *run) {
+		r.workShifts(fault, func(m *machine) { r.loseAuthor(m, func() { time.Sleep(after); fault(r) }) })
+	}}
 }
 
-func (r *run) workShifts(fault func(*run), after time.Duration) {
+// workShifts ends by having the last member to work lost in its sleep.
+func (r *run) workShifts(fault func(*run), lose func(*machine)) {
 	if r.org == nil {
 		return
 	}
@@ -45,18 +48,26 @@ func (r *run) workShifts(fault func(*run), after time.Duration) {
 			r.stirHubs()
 		}
 		r.rest(4 * r.Step)
-		if step == steps-1 {
+		if step == steps-1 && r.squeeze == nil {
 			r.finishWork(m, began)
 		} else if r.rng.IntN(2) == 0 {
 			_ = r.closeLid(m, began) // A fault may be in its way.
 		}
 		r.sleep(m)
 	}
-	r.loseAuthor(m, func() { time.Sleep(after); fault(r) })
+	if r.squeeze != nil {
+		m = r.crossInTurns()
+	}
+	lose(m)
 }
 
 func (r *run) anotherThan(m *machine) *machine {
-	return pick(r.rng, slices.DeleteFunc(slices.Clone(r.members), func(other *machine) bool { return other == m }))
+	return pick(r.rng, slices.DeleteFunc(r.workers(), func(other *machine) bool { return other == m }))
+}
+
+// workers returns the members that take shifts.
+func (r *run) workers() []*machine {
+	return slices.DeleteFunc(slices.Clone(r.members), func(m *machine) bool { return r.squeeze != nil && m == r.squeeze.spare })
 }
 
 // sleep freezes or ends a device. Its clients start nothing more until it wakes.
@@ -189,7 +200,7 @@ func (r *run) loseAuthor(m *machine, fault func()) {
 	}
 	r.callAsEvicted(m, m)
 	r.restore(next)
-	r.recoverWork(next, m)
+	r.recoverWork(next, m, trace.Forever)
 	r.collect(next)
 	r.restoreHubs()
 	r.callAsEvicted(m, next)
@@ -208,15 +219,19 @@ func (r *run) endInSleep(m *machine) {
 }
 
 // recoverWork runs recover until it first succeeds. A user would not try again after that.
-func (r *run) recoverWork(m, of *machine) {
+func (r *run) recoverWork(m, of *machine, before time.Duration) {
+	command := []string{"recover", of.id, "--yes"}
+	if before != trace.Forever {
+		command = append(command, "--before", r.timeOfDay(before))
+	}
 	r.world.Eventually(m.Name+" has recovered the work of "+of.Name, func() error {
 		c := r.newClient(m, 13)
-		a := m.command(nil, "recover", of.id, "--yes")
+		a := m.command(nil, command...)
 		if a.outcome != trace.OK {
 			return errors.New(a.detail)
 		}
 		a.detail = string(a.body)
-		r.trace.Recoveries = append(r.trace.Recoveries, trace.Recovery{Call: c.call("cli", a), Of: of.Name, Before: r.now()})
+		r.trace.Recoveries = append(r.trace.Recoveries, trace.Recovery{Call: c.call("cli", a), Of: of.Name, Before: min(before, r.now())})
 		return nil
 	})
 }

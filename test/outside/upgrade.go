@@ -14,6 +14,7 @@ import (
 func (r *run) install(m *machine, program string) {
 	r.check(os.Symlink(program, m.Program+".next"))
 	r.check(os.Rename(m.Program+".next", m.Program))
+	m.program = program
 	m.outdated.Store(exec.Command(program, "pin", "--help").Run() != nil)
 }
 

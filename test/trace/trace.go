@@ -67,6 +67,9 @@ type Trace struct {
 	Handouts    []Handout    `json:",omitempty"`
 	Collections []Collection `json:",omitempty"`
 	Recoveries  []Recovery   `json:",omitempty"`
+	Crossings   []Crossing   `json:",omitempty"`
+	Fits        []Fit        `json:",omitempty"`
+	Rescues     []Rescue     `json:",omitempty"`
 
 	Undos []Undo `json:",omitempty"`
 	// Policies are the rounds in which unlocking needed the hubs.
