@@ -176,6 +176,9 @@ func (r *run) finish() {
 		}
 	}
 	r.stopLoad()
+	if r.t.Failed() && r.Logs != "" && r.ctx.Err() == nil {
+		time.Sleep(longerThanPassing) // The clues then tell a lasting fault from a passing one.
+	}
 	for _, m := range append(r.all, r.hubs...) {
 		if r.Logs != "" {
 			r.keepClues(m)
@@ -192,6 +195,10 @@ func (r *run) keepClues(m *machine) {
 	if r.t.Failed() && !m.hub && m.running {
 		_ = os.WriteFile(name+".status", m.command(nil, "status", "--json").body, 0o600)
 		_ = os.WriteFile(name+".ls", m.command(nil, "ls", "-R", "--json").body, 0o600)
+		_ = os.WriteFile(name+".verify", m.command(nil, "verify", "--json").body, 0o600)
+		for _, gone := range r.removed {
+			_ = os.WriteFile(name+".left-by-"+gone.Name, m.command(nil, "recover", gone.id, "--dry-run", "--json").body, 0o600)
+		}
 	}
 }
 
