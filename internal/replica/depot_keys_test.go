@@ -50,7 +50,7 @@ func TestAKeyAdmitsNothingOfARemovedDevice(t *testing.T) {
 	left := fresh.depot.listing.Newest(func(it *deposit.Item) bool { return it.Depositor == laptop.self })
 	if _, err := fresh.read("last"); err == nil || left == nil || !left.Guest() || left.Verdict(fresh.self) != 0 {
 		t.Fatalf("the newcomer reads the file with %v, and has the parcel as %+v", err, left)
-	} else if len(desktop.Left()) != 1 {
+	} else if len(desktop.Status().Left) != 1 {
 		t.Fatal("the work can no longer be recovered")
 	}
 }

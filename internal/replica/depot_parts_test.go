@@ -174,7 +174,7 @@ func TestARemovedDevicesPartsAreLeftWork(t *testing.T) {
 			w.remove(desktop, laptop)
 			w.dial(desktop)
 			w.run(time.Second)
-			if left := desktop.Left(); len(left) != 1 {
+			if left := desktop.Status().Left; len(left) != 1 {
 				t.Fatalf("it has left %v", left)
 			}
 			err := desktop.during(func(ctx context.Context) error { _, err := desktop.TakeLeft(ctx, laptop.self, time.Time{}); return err })

@@ -234,7 +234,7 @@ func TestADiscardGoesAheadOnceWhatAMembersSaveFollowsIsKnownToBeLost(t *testing.
 	}
 	w.together(author, heir, func() {})
 	w.visit(author)
-	if err := discard(); err != nil || len(heir.Left()) > 0 {
-		t.Errorf("the discard gives %v, and leaves %v", err, heir.Left())
+	if err := discard(); err != nil || len(heir.Status().Left) > 0 {
+		t.Errorf("the discard gives %v, and leaves %v", err, heir.Status().Left)
 	}
 }

@@ -88,7 +88,7 @@ func leftWork(known device.Safety) (problems []string) {
 // leftByLeaver fails a sync while the depot has changes of a device that has left. That called them deposited, and
 // then handed them to a member which is out of reach, so its user expects them here.
 func leftByLeaver(r *replica.Replica) error {
-	for _, left := range r.Left() {
+	for _, left := range r.LeftToShow() {
 		if d, _ := r.Log().Device(left.Device); d.State == circle.Left {
 			message := fmt.Sprintf("%q has left the circle, and this device lacks %s that it deposited: switch another member on, or run `lockbox recover %s`",
 				text.Safe(d.Name), text.Count(left.Changes, "change"), text.ShortID(d.ID.String()))

@@ -101,3 +101,23 @@ func TestSyncFailsWhileALeaversDepositIsNotHere(t *testing.T) {
 	desktop.Run("sync", "--wait=deposited", patience)
 	reads(t, desktop, "thesis", "finished")
 }
+
+func TestSyncPassesOverALeaversDepositThatIsReplacedHere(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	devices := w.Org(1).Circle("ada", "laptop", "desktop", "server")
+	laptop, desktop, server := devices[0], devices[1], devices[2]
+	desktop.Stop()
+	server.Stop()
+	laptop.Await("is alone with the depot", alone)
+	laptop.Deposit("thesis", proctest.Random(400_000))
+	laptop.Deposit("thesis", "finished")
+	desktop.Up("--cache-size", "100kB") // A cache fetches no history.
+	server.Up("--cache-size", "100kB")
+	w.Settle(devices...)
+	laptop.Run("leave", "--yes")
+	laptop.Stop()
+
+	desktop.Run("sync", "--wait=all", patience)
+	reads(t, desktop, "thesis", "finished")
+}
