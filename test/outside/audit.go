@@ -163,10 +163,19 @@ func (r *run) download(command func(to string)) map[string]string {
 	return sums
 }
 
-// verify returns how many versions a member finds damaged.
+// verify returns how many versions a member finds damaged. If two devices were lost, it may first say
+// that a change went with them, and nothing else. The judge decides whether that could be lost.
 func (r *run) verify(m *machine) (damaged int) {
-	var report struct{ Damaged int }
-	if result := m.Try(nil, "--json", "verify"); json.Unmarshal([]byte(result.Stdout), &report) != nil || result.Status != 0 {
+	var report struct {
+		Damaged    int
+		Unreadable []string
+	}
+	result := m.Try(nil, "--json", "verify")
+	if json.Unmarshal([]byte(result.Stdout), &report) == nil && r.devicesLost() >= 2 &&
+		len(report.Unreadable) == 1 && strings.HasSuffix(report.Unreadable[0], "this is said once") {
+		result = m.Try(nil, "--json", "verify")
+	}
+	if json.Unmarshal([]byte(result.Stdout), &report) != nil || result.Status != 0 {
 		r.t.Fatalf("%s fails to verify: %+v", m.Name, result)
 	}
 	return report.Damaged

@@ -13,6 +13,8 @@ import (
 	"lockbox/test/trace"
 )
 
+const tooLargeToKeep = 26_000_000
+
 // rescuing is the event of a round in shifts whose last worker is stolen, and replaced with every
 // other member off. Those may be lost for good as well.
 func rescuing(allLost bool) event {
@@ -25,11 +27,11 @@ func rescuing(allLost bool) event {
 type rescueStatus struct {
 	Safe   bool
 	Rescue struct {
-		Works              bool
-		Why                string
-		Inventoried        string
-		Pieces             int
-		Unlisted, Fetching int
+		Works       bool
+		Why         string
+		Inventoried string
+		Pieces      int
+		Unlisted    int
 	}
 }
 
@@ -87,20 +89,18 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 	}
 	r.enter(&x, fresh, hubs[0], lost)
 
-	r.world.Eventually(fresh.Name+" has what the hubs keep", func() error {
-		if s := new(rescueStatus); !fresh.get(s, "status") || s.Rescue.Fetching > 0 {
-			return fmt.Errorf("it says %+v", s)
-		}
-		return nil
-	})
-	x.Got = r.newClient(fresh, 20).readAll(r.listAll(fresh))
+	r.awaitQuiet(fresh) // With a hub down, it goes on asking for what the others lack.
+	c := r.newClient(fresh, 20)
+	x.Got = c.readAll(r.listAll(fresh), func(e row) bool { return e.Local || e.Size < tooLargeToKeep })
 	if allLost {
 		r.restoreHubs()
 		r.join(r.newMachine(), fresh)
 		return
 	}
 	next := r.anotherThan(fresh)
-	r.finishWork(fresh, r.now())
+	if r.mustFit(c, tightQuota/128, "just after its rescue"); r.squeeze == nil { // The rescued files may fill a tight quota.
+		r.finishWork(fresh, r.now())
+	}
 	r.sleep(fresh)
 	r.restoreHubs()
 	r.restore(next)
@@ -110,7 +110,6 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 
 // lastSitting wakes a device, and returns what it lists when it has left all that for a rescue.
 func (r *run) lastSitting(m *machine) (had []trace.Listed) {
-	const tooLargeToKeep = 26_000_000
 	began := r.wake(m)
 	r.stopWork(m)
 	c := r.newClient(m, 20)
@@ -121,7 +120,7 @@ func (r *run) lastSitting(m *machine) (had []trace.Listed) {
 		var s rescueStatus
 		r.awaitQuiet(m)
 		entries := r.listAll(m)
-		had = c.readAll(entries)
+		had = c.readAll(entries, func(e row) bool { return e.Local })
 		if err := r.closeLid(m, began); err != nil {
 			return err
 		} else if !m.get(&s, "status") || !s.Rescue.Works || s.Rescue.Inventoried == "" || s.Rescue.Unlisted > 0 {
@@ -153,14 +152,14 @@ func (r *run) listAll(m *machine) (rows []row) {
 	return slices.DeleteFunc(rows, func(e row) bool { return e.Type != "file" || e.Ignored })
 }
 
-// readAll reads the files whose content is on the device.
-func (c *client) readAll(rows []row) []trace.Listed {
+// readAll lists some files, with the sums of those that it is to read, and can.
+func (c *client) readAll(rows []row, reads func(row) bool) []trace.Listed {
 	all := []trace.Listed{}
 	for _, e := range rows {
 		var a answer
-		if e.Local && e.ConflictOf == "" && !strings.HasSuffix(e.Path, trace.Scratch) && !unrecorded(e.Path) {
+		if reads(e) && e.ConflictOf == "" && !strings.HasSuffix(e.Path, trace.Scratch) && !unrecorded(e.Path) {
 			a = c.fetch("api", e.Path)
-		} else if e.Local {
+		} else if reads(e) {
 			a = c.m.request(http.MethodGet, "files/"+e.Path, "", "", nil)
 		}
 		f := trace.Listed{Item: trace.Item{Path: cmp.Or(e.ConflictOf, e.Path)}, Size: e.Size}
