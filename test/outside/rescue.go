@@ -202,7 +202,7 @@ func (r *run) enter(x *trace.Rescue, m, hub *machine, lost []*machine) {
 				r.adminDoes("approve-rescue", user, "--code", code, "--yes")
 			}
 			if a.Interrupted {
-				r.rest(4 * r.Step)
+				r.rest(r.Step)
 				return errors.New("it is interrupted")
 			}
 			return nil

@@ -85,12 +85,7 @@ func (r *run) undoRaid() {
 	}
 	r.restore(by)
 	r.evictOn(by, d.thief)
-	undo := func() answer {
-		start := r.now()
-		a := by.command(nil, "restore", "--device", d.thief.id, "--since", d.since.Format(time.RFC3339Nano), "--wait", "saved")
-		d.Calls = append(d.Calls, trace.Call{Span: r.since(start), Node: by.Name, Via: "cli", Outcome: a.outcome, Detail: a.detail})
-		return a
-	}
+	undo := func() answer { return r.takeBack(by) }
 	if r.rng.IntN(2) == 0 { // The first attempt meets a crash.
 		done := make(chan answer)
 		go func() { done <- undo() }()
@@ -113,6 +108,13 @@ func (r *run) undoRaid() {
 	}
 }
 
+func (r *run) takeBack(by *machine) answer {
+	d, start := r.raid, r.now()
+	a := by.command(nil, "restore", "--device", d.thief.id, "--since", d.since.Format(time.RFC3339Nano), "--wait", "saved")
+	d.Calls = append(d.Calls, trace.Call{Span: r.since(start), Node: by.Name, Via: "cli", Outcome: a.outcome, Detail: a.detail})
+	return a
+}
+
 // editAfterThief has the owner edit the one file that the thief only ever overwrites.
 func (r *run) editAfterThief(m *machine) {
 	r.restore(m)
@@ -127,8 +129,8 @@ func (r *run) editAfterThief(m *machine) {
 	}
 }
 
-// awaitUndo gives the undo time to go on by itself, since no command waits for that. It
-// waits until no member has a file of the thief's, and leaves the verdict to the judge.
+// awaitUndo gives the undo time to go on by itself, since no command waits for that, and repeats the command
+// only where status asks for it. It waits until no member has a file of the thief's, and leaves the verdict to the judge.
 func (r *run) awaitUndo() {
 	d := r.raid
 	want := map[string]string{}
@@ -136,7 +138,12 @@ func (r *run) awaitUndo() {
 		want[strings.TrimPrefix(item.Path, d.Dir+"/")] = item.Sum
 	}
 	undone := func(m *machine) bool {
-		r.sync(m)
+		var status struct {
+			Waiting map[string]any `json:"undos_waiting"`
+		}
+		if r.sync(m); m.get(&status, "status") && status.Waiting[d.thief.id] != nil {
+			r.takeBack(m)
+		}
 		found := r.download(func(to string) { m.Try(nil, "get", d.Dir, to) })
 		maps.DeleteFunc(found, func(name, sum string) bool {
 			return strings.HasPrefix(name, "dir0/file0") && (sum == d.Before[0].Sum || d.Edit != nil && sum == d.Edit.New.Sum)
