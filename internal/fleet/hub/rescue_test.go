@@ -479,6 +479,7 @@ func TestAKeeperThatMissedTheStandbysEvictionGivesNothing(t *testing.T) {
 		o.Pass(time.Minute)
 		o.Check(l.laptop.Evict(&hubtest.Device{ID: l.standby.Home.Device}))
 		o.Start(l.laptop)
+		o.Check(l.laptop.Flush(t.Context())) // Until then no keeper has the eviction.
 		o.Check(l.desk.tell(t, o.Hubs[0], l.desk.approval(m, time.Now())))
 		m.expectRefusal(unlock.ErrNoStandby)
 	})
