@@ -139,7 +139,7 @@ func (t target) preview(alsoGoing []string) *Preview {
 	case circle.Left:
 		warn("It has left this circle, and may have taken its files into another.")
 	default:
-		p.Warnings = append(p.Warnings, stakes.Eviction{Staying: len(p.Remaining)}.Remainder()...)
+		p.Warnings = append(p.Warnings, stakes.Eviction{Staying: len(p.Remaining), Rescuable: t.staysRescuable(alsoGoing)}.Remainder()...)
 	}
 	if t.device.State == circle.Member && t.lostAt != 0 {
 		warn("The hubs may have lost records of before %s, and not every member has connected since. A newer device may have taken this one's name, "+

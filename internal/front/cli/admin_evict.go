@@ -95,6 +95,10 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 		alsoErr = fmt.Errorf("%s is evicted, but NOT all that it has admitted since that time: %w", d.Name, alsoErr)
 	}
 	waitErr := c.settle(ctx, a, []*admin.Eviction{&eviction})
+	for _, other := range also { // They were still members when the device was evicted.
+		eviction.Members = slices.DeleteFunc(eviction.Members, func(m admin.Progress) bool { return m.ID == other.DeviceID })
+		eviction.WaitingFor = slices.DeleteFunc(eviction.WaitingFor, func(label string) bool { return label == other.DeviceLabel })
+	}
 	return errors.Join(cmp.Or(alsoErr, waitErr), e.result(struct {
 		admin.Eviction
 		Also []admin.Eviction `json:"also,omitempty"`

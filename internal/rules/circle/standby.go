@@ -77,7 +77,7 @@ func (l *Log) devicesThat(are func(Device) bool) (found []Device) {
 }
 
 // AdmittedSince returns the keys that a lost device has admitted in the joins for which late is true, and
-// all that those have admitted in turn. It leaves out the evicted, but not those that left: a leave voids nothing.
+// all that those have admitted in turn. They may since have left, or been evicted.
 func (l *Log) AdmittedSince(lost DeviceID, late func(join *Record) bool) []Device {
 	suspect := map[DeviceID]bool{}
 	for grown := true; grown; { // A key may have joined twice, so one pass is not enough.
@@ -88,7 +88,7 @@ func (l *Log) AdmittedSince(lost DeviceID, late func(join *Record) bool) []Devic
 			}
 		}
 	}
-	return l.devicesThat(func(d Device) bool { return suspect[d.ID] && d.State != Evicted })
+	return l.devicesThat(func(d Device) bool { return suspect[d.ID] })
 }
 
 // Rescued reports whether a standby admitted a device, or its sponsor, and so on back. A later join of any of them does not count.

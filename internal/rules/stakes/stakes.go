@@ -35,6 +35,8 @@ type Eviction struct {
 	Legacies []Legacy
 	// Staying counts the members that would be left.
 	Staying int
+	// Rescuable says that a standby would be too.
+	Rescuable bool
 }
 
 // Files counts some, and may name a few.
@@ -91,10 +93,12 @@ func (e Eviction) Losses() []string {
 
 // Remainder warns if too few members would be left, and is otherwise empty.
 func (e Eviction) Remainder() []string {
-	switch e.Staying {
-	case 0:
+	switch {
+	case e.Staying == 0 && e.Rescuable:
+		return []string{"No member would be left, and no other device has the files. A rescue still gets those that the hubs keep."}
+	case e.Staying == 0:
 		return []string{"No member would be left, and no other device has the files."}
-	case 1:
+	case e.Staying == 1:
 		return []string{"One member would be left, so files would have a single copy until another joins. If that member keeps only a cache, some may have none."}
 	}
 	return nil

@@ -17,9 +17,14 @@ type Loss struct {
 	Lodged map[circle.DeviceID]time.Time
 }
 
-// Suspects returns the keys that go with the lost devices, sorted by ID: those that they have
-// admitted since, directly or not. Each shows that the phrase of its join was known.
-func (l Loss) Suspects(log *circle.Log) (found []circle.Device) {
+// Suspects returns the Admitted keys that have yet to be evicted. Those that left are among them, since a leave voids nothing.
+func (l Loss) Suspects(log *circle.Log) []circle.Device {
+	return slices.DeleteFunc(l.Admitted(log), func(d circle.Device) bool { return d.State == circle.Evicted })
+}
+
+// Admitted returns the keys that the lost devices have admitted since, directly or not, sorted by ID.
+// Each shows that the phrase of its join was known.
+func (l Loss) Admitted(log *circle.Log) (found []circle.Device) {
 	for lost, since := range l.Since {
 		found = append(found, log.AdmittedSince(lost, func(join *circle.Record) bool { return l.late(log, join, since) })...)
 	}

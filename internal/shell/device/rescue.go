@@ -273,7 +273,8 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 			return nil, err
 		}
 	}
-	x.Evicted, x.PhraseKnown = append(lost, suspects...), standby.PhraseKnown(log, suspects)
+	admitted := slices.DeleteFunc(x.loss.Admitted(log), func(d circle.Device) bool { return d.ID == keys.ID }) // The helpdesk may have evicted them.
+	x.Evicted, x.PhraseKnown = append(lost, suspects...), standby.PhraseKnown(log, admitted)
 	return h.evictAll(log, x.Evicted, keys.Sign, owner, by)
 }
 
