@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/parcel"
+	"lockbox/internal/rules/stakes"
 )
 
 // This file keeps the device's inventory up to date. It uses the bulk lane while that has nothing else to do,
@@ -86,12 +87,17 @@ type InventoryStatus struct {
 	// Believed counts the files that are listed only because an inventory calls them synced. Recanted
 	// counts those of them that nobody has, and that leave the folder at the next start.
 	Believed, Recanted int
+	// Unkept has the unsynced saves that an inventory has named, and the depot lacks, until they come or every member has denied them.
+	Unkept stakes.Files
 }
 
 func (r *Replica) inventoryStatus() InventoryStatus {
 	in, files := &r.inventories, r.archive.tree.Files
 	believed := r.archive.firm.Leaning().Intersect(files)
 	status := InventoryStatus{Refusal: in.refusal, Fetching: r.stillDue().Len(), Believed: believed.Len(), Recanted: believed.Intersect(r.record.Taken.Recanted).Len()}
+	if dots := r.unsupplied(); len(dots) > 0 {
+		status.Unkept = r.unshown(dots)
+	}
 	if sound, _ := in.own.Current(); sound != nil && len(r.log.Serving()) > 0 {
 		status.At, status.Kept = time.Unix(0, sound.Ended), sound.Kept.Intersect(files).Len()
 		status.Unlisted = files.Minus(sound.Headers).Len()
@@ -118,8 +124,11 @@ func (s *DepotSession) noteInventories(own *parcel.Inventories) {
 	if s.failedEarly {
 		s.r.noteFetched()
 	}
-	if own != nil {
+	if in := &s.r.inventories; own != nil {
 		s.link.Wake(lane.Bulk)
+	} else if in.taking && s.take == nil { // The standby has gone since an earlier session began that, so no more will come.
+		in.taking = false
+		s.tookAll()
 	}
 }
 

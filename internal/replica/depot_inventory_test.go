@@ -7,12 +7,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"reflect"
+	"slices"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/inventory"
+	"lockbox/internal/rules/stakes"
 )
 
 // A guarded town's circle has a standby.
@@ -124,7 +127,7 @@ func TestARescueGivesALoneUserTheFolder(t *testing.T) {
 	w.visit(laptop, func() { laptop.put("a/1", []byte("the thief's")) })
 
 	m, taken := w.rescue()
-	if taken != (Taken{Inventories: 1, Files: len(files), Kept: len(files), AsOf: taken.AsOf}) || taken.AsOf.IsZero() {
+	if !reflect.DeepEqual(taken, Taken{Inventories: 1, Files: len(files), Kept: len(files), AsOf: taken.AsOf}) || taken.AsOf.IsZero() {
 		t.Errorf("it has taken %+v", taken)
 	}
 	m.reboot(m.dropIndex)
@@ -531,5 +534,57 @@ func TestALoneMachineWaivesALostSaveAsItTakesItBack(t *testing.T) {
 	}
 	if lost := m.Status().Lost; lost != 1 {
 		t.Errorf("its user is told of %d", lost)
+	}
+}
+
+func TestARescueNamesTheUnsyncedSavesThatWereNotKept(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	w.depot.SetInventories(100_000)
+	w.depot.SetQuota(100_000)
+	w.together(laptop, desktop, func() { laptop.put("deck", []byte("draft")) })
+	w.work(laptop)
+	w.work(laptop, func() { laptop.put("deck", random(1<<20)); laptop.put("film", random(1<<20)) })
+	w.lose(laptop)
+	m, taken := w.rescue()
+	w.work(m)
+	m.reboot()
+	w.work(m)
+	for _, unkept := range []stakes.Files{taken.Unkept, m.Status().Inventory.Unkept} {
+		if unkept.Count != 2 || !slices.Equal(unkept.Paths, []string{"deck", "film"}) {
+			t.Errorf("it names %v", unkept)
+		}
+	}
+	w.together(m, desktop, func() { w.run(30 * time.Second) })
+	if status := m.Status(); status.Lost != 2 || status.Inventory.Unkept.Count > 0 {
+		t.Errorf("once the desktop has denied them, its status is %+v", status)
+	}
+}
+
+func TestARescueCountsAUnitAlikeAtEachStageOfItsFetch(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop := n[0]
+	w.work(laptop, func() {
+		laptop.put(".git/HEAD", random(10))
+		laptop.put(".git/pack", random(5<<20))
+		for i := range 5 {
+			laptop.gitCommit(i)
+		}
+	})
+	want := laptop.Status().Files
+	w.lose(laptop)
+	m, taken := w.rescue()
+	if taken.Files != want || taken.Kept != want || taken.Unkept.Count > 0 {
+		t.Errorf("of %d files it has taken %+v", want, taken)
+	}
+	defer w.dial(m).hangUp()
+	for busy := true; busy; busy = w.step() {
+		m.mu.Do(func() {
+			m.archive.tree.Settle()
+			listed, _ := m.archive.tree.Count()
+			if got := listed + m.comingFiles(laptop.inventories.own.Kept()); got != want {
+				t.Errorf("it counts %d of %d files, and lists %d", got, want, listed)
+			}
+		})
 	}
 }

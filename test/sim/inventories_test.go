@@ -29,3 +29,7 @@ func TestAKilledRunsRescueWaitsForItsCommit(t *testing.T) {
 func TestALoneMachineGivesUpALostSaveBeforeItShowsTheNext(t *testing.T) {
 	sweep(t, Sweep{Scene: "mishap-three", First: 9130000013, Seeds: 1})
 }
+
+func TestMembersFillAMachineWhoseStandbyGoesAsItTakes(t *testing.T) {
+	sweep(t, Sweep{Scene: "stocked", First: 9200001978, Seeds: 1})
+}

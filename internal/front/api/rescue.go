@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/stakes"
 	"lockbox/internal/shell/device"
 )
 
@@ -28,6 +29,8 @@ type Rescue struct {
 	Unlisted int `json:"unlisted,omitempty"`
 	// Fetching counts the files that this device has yet to get from what the hubs have kept.
 	Fetching int `json:"fetching,omitempty"`
+	// Unkept counts the unsynced saves of which the hubs had only the names, and that have yet to come from a member.
+	Unkept int `json:"unkept,omitempty"`
 }
 
 func (r *Rescue) String() string {
@@ -68,6 +71,9 @@ func (s *Status) addRescue(known device.Safety) {
 
 func (s *Status) addInventory(in replica.InventoryStatus) {
 	s.Rescue.Inventoried, s.Rescue.Kept, s.Rescue.Unlisted, s.Rescue.Fetching = in.At, in.Kept, in.Unlisted, in.Fetching
+	if s.Rescue.Unkept = in.Unkept.Count; in.Unkept.Count > 0 {
+		s.Problems = append(s.Problems, Unkept(in.Unkept))
+	}
 	if in.Refusal != nil {
 		s.Notes = append(s.Notes, "A rescue would lack this device's latest work: "+text.OfError(in.Refusal)+".")
 	}
@@ -80,6 +86,12 @@ func (s *Status) addInventory(in replica.InventoryStatus) {
 	case in.Believed > 0 && len(s.Members) > 1:
 		s.Notes = append(s.Notes, "The hubs have not kept "+text.Count(in.Believed, "file")+" that this device lists. They come once another member has been on.")
 	}
+}
+
+// Unkept words the saves that a rescue has named, and not brought.
+func Unkept(saves stakes.Files) string {
+	return "The hubs did not keep the latest save of " + saves.String() + " for a rescue. Until it comes, an earlier version shows, or no file, " +
+		"and later changes in the same repository or by the same program wait. It may have been on the lost device alone."
 }
 
 type standbyRequest struct {

@@ -102,6 +102,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = "Not synced: " + text.Count(known.LostSaves, "save") + " lost on this device. `lockbox verify` says which."
 	case known.Vanished > 0:
 		s.Verdict = vanished
+	case known.Inventory.Unkept.Count > 0:
+		s.Verdict = "Not synced: the rescue has not brought the latest save of " + text.Count(known.Inventory.Unkept.Count, "file") + ". Switch on your other devices."
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
 	case known.Starved:

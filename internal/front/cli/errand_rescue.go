@@ -40,7 +40,7 @@ func (r *errand) rescue(ctx context.Context) error {
 			}
 		},
 	}.Run(ctx, r.cfg)
-	if done.Taken.Later > 0 || done.Taken.Damaged {
+	if done.Taken.Later+done.Taken.Unkept.Count > 0 || done.Taken.Damaged {
 		r.outcome.Notes = append(r.outcome.Notes, cautionsOf(done.Taken)...)
 	}
 	if done.PhraseKnown {

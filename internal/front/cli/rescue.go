@@ -42,6 +42,8 @@ type rescued struct {
 	Files   int  `json:"files"`
 	Kept    int  `json:"kept"`
 	Damaged bool `json:"damaged,omitempty"`
+	// Unkept counts the unsynced saves of which they kept only the names.
+	Unkept int `json:"unkept,omitempty"`
 	// AsOf is when the hubs were last told of the folder. Later counts the lost devices' changes in it from after their times.
 	AsOf  time.Time `json:"as_of,omitzero"`
 	Later int       `json:"later,omitempty"`
@@ -153,6 +155,7 @@ func describeRescue(done device.Rescued, passed []circle.Device) rescued {
 		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
 		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
 		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged, AsOf: done.Taken.AsOf, Later: done.Taken.Later,
+		Unkept: done.Taken.Unkept.Count,
 	}
 	for _, d := range done.Evicted {
 		r.Evicted = append(r.Evicted, d.ID.String())
@@ -179,6 +182,8 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 	switch taken := done.Taken; {
 	case !done.Filled:
 		e.printf("It has no folder yet, and gets that once another member has been on.")
+	case taken.Kept == 1 && taken.Files == 1:
+		e.printf("It lists 1 file, and fetches it from the hubs once it runs.")
 	case taken.Kept == taken.Files:
 		e.printf("It lists %s, and fetches them from the hubs once it runs.", text.Count(taken.Files, "file"))
 	default:
@@ -198,6 +203,9 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 func cautionsOf(taken replica.Taken) (notes []string) {
 	if taken.Inventories > 0 {
 		notes = append(notes, "The hubs had the folder as of "+text.Time(taken.AsOf)+". Later saves can come only from another member.")
+	}
+	if taken.Unkept.Count > 0 {
+		notes = append(notes, api.Unkept(taken.Unkept)+" `lockbox status` says what is still missing.")
 	}
 	if taken.Later > 0 {
 		notes = append(notes, "The folder has "+text.Count(taken.Later, "change")+" that a lost device made after the time that you gave, and passed to another member. "+

@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"net/http"
@@ -231,6 +232,29 @@ func TestARescueNamesWhatTheHubsHaveNotKept(t *testing.T) {
 	c.says(fresh.Cat("thesis"), "chapter one")
 }
 
+func TestARescueNamesAnUnsyncedSaveThatTheHubsHaveNotKept(t *testing.T) {
+	c := newCompany(t, 3, "laptop", "desktop")
+	laptop, desktop := c.devices[0], c.devices[1]
+	c.Admin.Run("admin", "policy", "--depot-size", "4MB")
+	laptop.Put("deck", "draft")
+	desktop.Kill()
+	keeps(laptop, 1)
+	film := make([]byte, inventory.MaxFile+1)
+	rand.Read(film)
+	laptop.Save("deck", string(film))
+	laptop.Await("has named its save", func(api.Status) bool { return laptop.Sleep().Rescue.Unlisted == 0 })
+	laptop.Kill()
+
+	fresh := c.machine("fresh")
+	const named = "did not keep the latest save of 1 file (deck)"
+	c.says(c.try(fresh, c.approve, "--before", "laptop=now", "--yes").Stdout, named)
+	fresh.Up()
+	c.shows(named, func() string { return fresh.Try(nil, "status").Stdout })
+	if s := fresh.Status(); s.Safe || s.Rescue.Unkept != 1 {
+		t.Errorf("its status is %+v", s)
+	}
+}
+
 func TestARescueThatTakesNothingCanGoOnEmpty(t *testing.T) {
 	c := newCompany(t, 3, "laptop")
 	c.devices[0].Kill()
@@ -351,6 +375,22 @@ func TestARescueReplacesAPhraseThatAThiefHas(t *testing.T) {
 	fresh.Up()
 	ready(fresh)
 	fresh.Invite()
+}
+
+func TestARescueReplacesThePhraseThoughTheHelpdeskHasEvictedTheThief(t *testing.T) {
+	c := newCompany(t, 3, "laptop")
+	laptop, lost := c.devices[0], nextSecond()
+	c.Node("accomplice").Join(laptop)
+	c.shows("accomplice", c.listed)
+	laptop.Kill()
+	evicted := c.desk.Try(nil, "admin", "evict", "ada", "laptop", "--since", lost, "--yes")
+	c.says(evicted.Stderr, "A rescue still gets those that the hubs keep")
+	c.says(evicted.Stdout, "Also evicted: accomplice")
+	rescued := c.try(c.machine("fresh"), c.approve, "--before", "laptop="+lost, "--yes")
+	c.says(rescued.Stdout, "The old phrase no longer works")
+	if said := evicted.Stdout + rescued.Stdout; strings.Contains(said, "rewrap: accomplice") || strings.Contains(said, "taken from accomplice") {
+		t.Errorf("the thief's device passes for the user's: %s", said)
+	}
 }
 
 func TestARescueWorksAfterARotationAndUnderTheHubPolicy(t *testing.T) {
