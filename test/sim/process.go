@@ -271,12 +271,12 @@ func (p *process) work(job replica.Job) {
 // merge adds records as the device's own commands and its hub client do, and
 // calls then if the replica has seen them.
 func (p *process) merge(records [][]byte, then func()) {
-	p.extend((*replica.Replica).Merge, records, then)
+	p.extend(claimLog, (*replica.Replica).Merge, records, then)
 }
 
 // extend is merge by a given method.
-func (p *process) extend(add func(*replica.Replica, [][]byte) error, records [][]byte, then func()) {
-	p.do(0, claimLog, func() {
+func (p *process) extend(holds claim, add func(*replica.Replica, [][]byte) error, records [][]byte, then func()) {
+	p.do(0, holds, func() {
 		err := add(p.replica, records)
 		if !p.alive() || p.replica.Err() != nil {
 			return
