@@ -7,4 +7,4 @@ It gave the earlier version of one, did not list the other, and `status` said th
 
 **Fix.** `rescue` names the saves that were not kept. `status` names those that the depot has lacked, and is not safe, until they come or are given up. The count includes what a unit has parked.
 
-**Tests.** `TestARescueNamesTheUnsyncedSavesThatWereNotKept` and `TestARescueCountsAUnitAlikeAtEachStageOfItsFetch` in `internal/replica`, and `TestARescueNamesAnUnsyncedSaveThatTheHubsHaveNotKept` in `test/e2e/rescue`.
+**Tests.** `TestARescueNamesTheUnsyncedSavesThatWereNotKept` in `internal/replica`, and `TestARescueNamesAnUnsyncedSaveThatTheHubsHaveNotKept` and `TestARescueCountsARepositoryThatIsStillArriving` in `test/e2e/rescue`.

@@ -125,7 +125,7 @@ func TestAdmittedSinceFollowsEachKey(t *testing.T) {
 		names = append(names, d.Name)
 	}
 	slices.Sort(names)
-	if want := []string{"backdated", "child", "hop", StandbyName}; !slices.Equal(names, want) {
+	if want := []string{"backdated", "child", "gone", "hop", StandbyName}; !slices.Equal(names, want) {
 		t.Errorf("got %q, want %q", names, want)
 	}
 }
