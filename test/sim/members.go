@@ -123,11 +123,8 @@ func (w *world) rejoin() {
 func (w *world) admit(sponsor, d *device, key ed25519.PrivateKey, kems []hpke.PrivateKey) {
 	owner := w.ownerOf(sponsor.seen)
 	draft := must.Get(sponsor.seen.Join(circle.IDOf(key), "d"+circle.IDOf(key).String()[:4], kems[0].PublicKey().Bytes(), sponsor.id(), org.KeyOf(owner)))
-	holds := claimLog
-	if len(sponsor.seen.Members()) <= 1 { // A lone device commits its record first.
-		holds |= claimStore
-	}
-	sponsor.proc.extend(holds, (*replica.Replica).Admit, signed(draft, key, sponsor.key, owner), func() {
+	// A device that is alone, or will be by the time that this is called, commits its record first.
+	sponsor.proc.extend(claimLog|claimStore, (*replica.Replica).Admit, signed(draft, key, sponsor.key, owner), func() {
 		what, isNew := "rejoin", d == nil
 		if isNew {
 			what, d = "join", w.addDevice()
