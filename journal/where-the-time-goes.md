@@ -168,3 +168,10 @@ Setup was 38% idle, against 2%, which is not traced. The next step is to trace o
 
 A dormant device waited for twelve syncs in turn before it held an eviction, and a slow disk got snapshots without a break. Both are [changed](bugs/a-slow-disk-delays-an-eviction.md).
 Does a tenth now pass on one machine, and if not, how long is each sync of such a device? Only a machine of its own has the one disk that 38,000 devices share, so that is what this asks for.
+
+It passed all six checks.
+
+## The whole fleet
+
+Do hubs hold the whole load across regions, and does it settle? The tenth took 37,000 CPU seconds, with 20 cores busy in its load, so the whole needs at least 200, and no one machine has them.
+This asks for 42 machines of 6 cores. Each has a hub, since the tenth's eight had 62,000 files open, and a process may have 20,000.
