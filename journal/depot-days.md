@@ -1,7 +1,7 @@
 # Proving the depot at real sizes
 
 The simulator and the lab had passed a depot that failed at real sizes, because their depots were roomy and their files small. Two tools were made before [the new rules](depot-at-size.md) were built, so that each could be seen to fail first.
-The figures are in [the manual](../docs/performance.md#a-depot-that-is-short-of-room).
+The figures are [on the page of that time](figures-of-0.3.md#a-depot-that-is-short-of-room).
 
 ## The tight scenes
 

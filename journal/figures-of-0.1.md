@@ -1,6 +1,6 @@
 # The figures of 0.1.0 and 0.1.1
 
-This was the performance page of 0.1.1 (eefbbbe), so "today" below is that release. It mixes over twenty commits, which is why [one command](../docs/performance.md)
+This was the performance page of 0.1.1 (eefbbbe), so "today" below is that release. It mixes over twenty commits, which is why [one command](figures-of-0.3.md)
 replaced it. It is kept for what that command does not measure: hubs alone, upgrading, every command, content, unlocking and reads on demand.
 
 ![Lockbox beside tuned Syncthing](images/performance.svg)

@@ -40,6 +40,6 @@ against the proxy, since a laptop takes `HTTPS_PROXY` home, and since hubs insid
 ## What is left
 
 Routers that pick a port for each destination are relayed, over TCP. So is a Linux router that accepts strangers' packets itself, if it then
-gives our own ping another port; that was not tried. A relayed save of more than 14 kB pays for slow start: [the figures](../docs/performance.md).
+gives our own ping another port; that was not tried. A relayed save of more than 14 kB pays for slow start: [the figures](figures-of-0.3.md#transfers-crowds-faults-and-relays).
 Relaying QUIC's packets would cure that where UDP passes, but needs the hub to meter and authorise datagrams. Nothing that an unprivileged program
 can do cures it where only TCP does.

@@ -28,4 +28,4 @@ The work left is the segments whose table names another epoch. That is read from
 
 ## Result
 
-On the first run, with five devices on one busy machine, an eviction took 0.15 s to be rewrapped everywhere at 20,000 files and 1.8 s at 200,000. Each member sent 3.2 kB. Nothing was tuned afterwards. Current figures are in [the performance page](../docs/performance.md).
+On the first run, with five devices on one busy machine, an eviction took 0.15 s to be rewrapped everywhere at 20,000 files and 1.8 s at 200,000. Each member sent 3.2 kB. Nothing was tuned afterwards. Current figures are in [the performance page](figures-of-0.3.md#on-one-machine).

@@ -13,7 +13,7 @@ The plan is a tenth of the target first, on 42 cores, and the whole only if that
 
 ## The runs
 
-[The manual](../docs/performance.md#the-whole-fleet) has the figures.
+[The page of that time](figures-of-0.3.md#the-whole-fleet) has the figures.
 
 **A tenth, with 12,700 devices on each machine of 8 cores,** played its load and then collapsed as the 3% had. The lab starts dormant devices 64 to a process, and gave each turn 15 s.
 On a busy machine every turn ran out, so all ran at once, at a load of 14,600. A turn now lasts a tenth of `settle_s`, and the lab lists folders far less often.

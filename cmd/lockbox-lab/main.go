@@ -24,7 +24,6 @@ type commands struct {
 	Outside    outsideCommand    `cmd:"" help:"Check the promises from outside, as a client of the lockbox program under faults."`
 	Bench      benchCommand      `cmd:"" help:"Time the lockbox program beside Syncthing and the bare machine."`
 	BenchMount benchMountCommand `cmd:"" help:"Time the mount beside gocryptfs."`
-	Figures    figuresCommand    `cmd:"" help:"Measure the performance page, with several commits in turn."`
 }
 
 func main() {
