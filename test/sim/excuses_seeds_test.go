@@ -89,6 +89,15 @@ var seedDoctorings = []doctoring{
 	{movedWithItsDirectory, "another change came between the deletions", deletedInTwoSteps(func(_ *record, _, outer *save) { outer.follows = new(save) })},
 	{movedWithItsDirectory, "the file was not in the outer directory", deletedInTwoSteps(func(_ *record, _, outer *save) { outer.path = "other" })},
 	{movedWithItsDirectory, "it is not its deleter that put it back", deletedInTwoSteps(func(r *record, _, _ *save) { r.final[0].Version.Author[0]++ })},
+	{movedWithItsDirectory, "the deleted directory had not merged with the moved one", func(r *record, explained bool) excuse {
+		return refilledAfter(func(r *record, move, rm *save) {
+			rm.dirs, rm.versions = []folder.DirID{{2}}, rm.versions.Union(causal.SetOf(causal.Dot{Seq: 97}))
+			dir := twinHeader{Header: causal.Header{Replaces: []causal.Ref{{Dot: causal.Dot{Seq: 96}}}}}
+			if r.headers[causal.Dot{Seq: 97}] = dir; explained {
+				r.headers[move.versions.First()] = dir
+			}
+		})(r, false)
+	}},
 	{movedWithItsDirectory, "another directory was deleted", refilledAfter(func(_ *record, _, rm *save) { rm.dirs = []folder.DirID{{2}} })},
 }
 
