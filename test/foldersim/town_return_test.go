@@ -2,11 +2,15 @@ package foldersim
 
 import (
 	"context"
+	"fmt"
+	"maps"
 	"testing"
 	"time"
 
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/unit"
 	"lockbox/internal/shell/files"
+	"lockbox/test/bubble"
 )
 
 func TestADeletedUnitComesBackAllAtOnce(t *testing.T) {
@@ -99,4 +103,33 @@ func TestAnUndoTakesBackASideThatWasPlainWhenItParted(t *testing.T) {
 		s.level()
 		s.undoSince(a, b, then)
 	})
+}
+
+// A device that has been away may get the directory's return with nothing of what came before.
+func TestANewcomerGetsAUnitThatHasComeBack(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				s := &schedule{world: newWorldOf(t, seed, 3, func(_ int, cfg *replica.Config) {
+					if seed%2 == 0 {
+						cfg.Retention.Age, cfg.CheckpointAfter = 10*time.Minute, 1
+					}
+				}), ctx: t.Context()}
+				defer s.end()
+				all := s.devices
+				s.devices = all[:2]
+				s.script(all[0], "put n.app/f 0; put n.app/d/g 1; put empty.app/f 2; rm empty.app/f")
+				then, want := s.snapshot()
+				s.script(all[1], "rm n.app; rm empty.app")
+				s.agree()
+				s.restoreTo(all[0], then, want)
+				s.idle(2 * time.Hour)
+				s.devices = all
+				if got := s.agree(); !maps.Equal(got, want) {
+					s.fail("%q has become %q", want, got)
+				}
+			})
+		})
+	}
 }

@@ -175,6 +175,7 @@ func TestUndosOfTheftsThatAreEasyToGetWrong(t *testing.T) {
 		"the thief's unit forks from its undo":    "B mv d v.app; B mv v.app/f u.app/g; meet A B; B sed v.app/f B-1; meet B C",
 		"a side returns below a credited one":     "conflicts; B put u.app/f B-1; meet B C; A rm u.app/f; B rm u.app/f; meet A B; A put u.app/h A-1",
 		"a side returns to a name that is free":   "conflicts; B put u.app/f B-1; meet B C; A rm u.app/f; B rm u.app/f; meet A B; A put u.app/h A-1; meet A C; C mv u.app v.app",
+		"the thief renames a side that is left":   "conflicts; B rm f; B mv f~ h; meet B C",
 		"a copy has come out of a unit":           "B put f B-1; noticed; B put v.app/f B-2; B mv f u.app/g; B mv v.app/f f; meet B C",
 		"a file returns as the copy of a copy":    "conflicts; B sed f B-1; meet A B; A mv f d/f; A put f~ A-1",
 	} {

@@ -66,6 +66,8 @@ func (u *undo) removeFile(bad, good heads) bool {
 	}
 	if deletes && len(files) > 0 {
 		u.noteRemoved(at, files, bodies)
+	} else if u.onlySetApart(bodies) && bad.most(moves).Role == Move { // The device has renamed it too.
+		u.returns = append(u.returns, comeback{Undone{Action: Restored, From: u.names.before(at)}, u.t.Named(bodies[0].original()).link()})
 	} else if bodies[0].Kind == Deleted && len(files) > 0 && files[0].copy && files[0].parts[0].rank() != asideRank && !u.wrote(files[0].parts[0].face) {
 		u.returns = append(u.returns, comeback{Undone{Action: Restored, From: u.names.before(Link{at.Parent, files[0].name})}, at})
 	}
