@@ -50,7 +50,7 @@ Any change to the replica may shift a schedule.
 
 | Seed | Mask | What happens |
 |---|---|---|
-| 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all are in reach at once. The unit shows whole meanwhile, and `recover` has named the change. |
+| 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all of them and the depot are in reach at once. With that added at their end, 14003202 and 16122532 pass every check. The other three no longer repeat. The unit shows whole meanwhile, and `recover` has named the change. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 
 `TestAnUndoTakesBackASideThatWasPlainWhenItParted` meets a stall like the first if its devices only take turns. The device that saved in the plain directory keeps the other's founding parked until it has
