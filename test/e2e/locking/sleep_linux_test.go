@@ -19,11 +19,14 @@ func TestKeysAreErasedBeforeTheHubsHaveAnswered(t *testing.T) {
 	o.laptop.Stop()
 	o.laptop.Env = append(o.laptop.Env, logind.Env)
 	o.laptop.Up()
-	released := logind.Inhibited("Locking the folder")
+	needles, released := secrets(t, o.World, o.laptop), logind.Inhibited("Locking the folder")
 	o.Hubs[0].Pause()
 	logind.Allow(time.Second)
 	logind.Announce(true)
 	released()
+	if found := inMemory(t, o.laptop.PID(), needles); len(found) > 0 {
+		t.Errorf("the machine sleeps with %q in memory", found)
+	}
 	if s := o.laptop.Status(); s.State != api.StateLocked {
 		t.Errorf("the machine sleeps in the state %s", s.State)
 	}
