@@ -3,7 +3,7 @@
 A change to a test, a check or an excuse needs a reader who did not write it. The test must be as strict about the user's data as before, or follow from one of the new rules.
 A model read the whole difference from release 0.3.1 (1f58a3c9), and not the authors' lists, which lacked three of the changes below. Tests that only gained checks are left out.
 
-**The last commit covered is f84d5f40.** The cut of old releases, 555aa0dd, had another reader. Nobody else has ruled on the reader's own changes, but for the one to a discard.
+**The last commit covered is f84d5f40,** but for [the third reading](#the-third-reading), and [that of the depot](depot-read-again.md#changed-tests). The cut of old releases, 555aa0dd, had another reader. Nobody else has ruled on the reader's own changes, but for the one to a discard.
 
 ## The simulators
 
@@ -90,4 +90,54 @@ A refill follows from the move, so the mover now leaves any restore that does no
 | Change | Ruling |
 |---|---|
 | `compose` records kinship where a put keeps a chunk of its base (4ae2567a) | Read by a model that did not write it, and accepted: the excuse follows only chunks that were really shared. |
-| `TestPartIsAllThereIsOnceTheRestIsLost` has two devices; `TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft` deletes in a fixed order; a rehearsal claims the store; each test device has its own address | No second reader. |
+| `TestRestoreNamesAUnitOfWhichHistoryHasNothingLeft` deletes in a fixed order; a rehearsal claims the store | Stand, by the third reading. No check changes. The other order of deletions leaves a side in history, which is not that test's case. |
+
+## The third reading
+
+Another model, which had written none of it, read each commit from f84d5f40 to 918649d2 that removes or alters a line of a test or a check. It did not read the new test files, and what [the depot's readers](depot-read-again.md#changed-tests) have ruled on is left out here.
+A ruling is by reading, unless it gives a count of runs.
+
+### Weaker
+
+| Test or check | What changed | Ruling |
+|---|---|---|
+| locking: `TestKeysAreErasedBeforeTheHubsHaveAnswered` | It asked for the state, in place of searching the process's memory for keys (0f46ac81). Not listed, and no reason given. | **Tightened.** It does both. It passed 34 runs of 34: 20 on two busy cores, and 4 with the race detector. |
+| device: `TestNotesArePassedOnAheadOfFilms` | It took the best of twelve tries (7ad6b933). | **Rejected:** that reruns a test until it passes. The commit that brings back the urgent lane restores it byte for byte, with the scheduler's five tests. So it passed 20 runs of 20, as did `TestSavePassesTheCopiesOfAnEarlierOne`. |
+| hub: `TestASilentStandbyHoldsUpNoMove` | It allows 4 s, not 2 (91d74e6c). Not listed. | Looser in time, and no data is at stake. It cannot go back: 47 runs of 60 fail at 2 s, and none at 4. The last keeper's own wait is 2 s, so the first limit was wrong. |
+| rescue: `TestAKeeperOf031IsGivenNoPieceUntilItIsUpgraded` | It accepts a rescue that gives no folder. | It never checked a file, so it is as strict. But it now passes over a real limit: one keeper of 0.3.1 can keep the folder from a rescue that the other two could serve. The machine says so, and keeps its standby. The manual lists it. |
+| sim: `checkSlipsErased` | It passes over a standby's slips, even an evicted one's. | Follows from the rule that an inventory outlasts its standby, which `TestAnInventoryOutlastsItsStandbyByAMonth` bounds. **The promise "Rewrapped" had no such exception,** and has it now. |
+| The mount's benchmark | The goals for `cp -r` and `rm -r` went from 0.5 of gocryptfs's time to 0.8 and 0.6, and that for a large write to 0.4. | Two are easier, and one harder. They judge no data, and every byte is still checked. |
+
+### As strict
+
+| Test or check | What changed | Why it stands |
+|---|---|---|
+| mount: `TestAKillKeepsWhatANewOrRewrittenFileHadBesideItsName` | A new file may have its own name, if five seconds have passed. | That is the rule for an append. Both texts must still survive, and a rewrite never has the name. |
+| mount: `TestSyncfsFailsIfTheDiskHas` | The device may have ended before it is killed. | Only the cleaning up changes. |
+| signon: `TestHubsThatAreDownOrEmptied` | It refills the hubs again while sign-on says that it waits. | Only that one refusal is repeated. A success still fails it. |
+| device: `TestACircleThatTurnsUpAfterAnOffboardingCloses`; locking: `TestAnOffboardedUsersEnrolment` | Each was changed, and changed back. | They are as they were. |
+| device: `TestNoKeyThatWorksWasEverOnTheDiskWithoutTheShare` | The newcomer catches up before it saves. | It would rightly refuse the saves before. The same keys are searched for. |
+| `TestARescueShutsOutAThiefWhoHasThePhrase`, `TestARescueThatTakesNothingCanGoOnEmpty`, `TestFromHiringToLeaving`, the admin API's rescue | They give `--forgo`. | Stricter: all but the first now require the refusal without it. |
+| rescue: `newCompany`; web: `TestARescueWithNoTerminalAndAHubDown` | They wait for an inventory before the loss. | They wait for what `status` says, and the files must then come. |
+| hub: `TestAKeeperThatMissedTheStandbysEvictionGivesNothing`, `TestACircleWhoseLogOutgrowsAHelloCanMakeAStandby` | The record reaches a hub first. | The keeper that is asked is still cut off from the eviction. |
+| hub: `TestAStandbyThatIsLodgedAtAFoundingWaitsForItsCircleToStart` | A restart sweeps, in place of two hours. | One keeper sweeps, where both did. No limit on age that is under two hours would show. |
+| circle: `TestAdmittedSinceFollowsEachKey` | The evicted are listed too. | Its only caller leaves them out where it evicts. |
+| e2e: `TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved` | It reads between its last puts. | Follows from the rule, which keeps more. A new test has the puts with no reading. |
+| depot: `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`; three tests with `WithoutStandbys` | A small or no standby. | The same states are reached. Two have a device of 0.3.1, and one is about a last device. |
+| foldersim: `robbed.approve` | A listed name covers the copy of that copy. | It is about the list's names. Contents are judged as before. |
+| Mutation `retire-when-here` | Its line has changed. | It makes the same break. |
+| Script `recover-cannot-apply…` | The note is named after the large file, and rescues are off. | Other notes now pass that file, so this is what is left of the limit. The verdict is the same. |
+| Scripts `export-brought-back…`, `undo-lists-a-side…` | `tar` in place of `cp` and `put`; another seed. | Each shows what is left of its bug, and the fixed part has a Go test. |
+| The lab | A reused setup, hollow reserves, sites from the start, a model of TCP, reasons for absences, and `--no-rescues`. | No rule of the judge changes, and the same saves are counted. A fleet run shows nothing of a full disk's reserve, and with that flag nothing of standbys. |
+| sim: `whyBytesLost`, `whyRefilled`, `deletesMoved`, `removedIn` | Three excuses are wider, and a leave ends a tenure. | Each widening has doctored records. The first needs bytes that never seemed synced, and the other two excuse a file that comes back. |
+| sim: `depositStands`, `checkCollected`, `checkLastRescue` | They allow for rescues. | The first was narrowed to circles with inventories. The last passed over any rescue that differed by a lost save, and now compares all other files. |
+| sim: `admit` | Every admission claims the store. | No check changes. No commit is played inside a sponsor's write of the log any more. |
+| outside: `verify`, `awaitUndo`, `rescue` | One notice is allowed once two devices are lost. An undo is repeated where `status` asks. A rescued machine reads more. | The second `verify` must pass, and the judge still rules on each loss. An undo that asked needlessly would now pass. |
+| The standby's model | New steps, and so new seeds for its mutants. | Each rule must still be shown to be needed. |
+
+### Two commits, read as code
+
+Neither has a fault that reading shows.
+
+- **A lone device records its company before a join** (363ce79c). A crash between the two leaves a record that the next start corrects from the log, before it asks whether the home is a copy. Its test fails without it, and passed 20 runs with it.
+- **A large save's start is passed on as bulk.** It moves all chunks at the end of the urgent queue, so it can take those of a small save that arrives among them. That save's header then goes ahead, and the member asks for the chunks: a delay, and no loss.
