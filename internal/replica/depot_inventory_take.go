@@ -100,34 +100,19 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 	tree := r.archive.tree
 	tree.Settle()
 	x.Files, _ = tree.Count()
-	x.Kept = min(x.Files, tree.Files.Minus(tree.Parked()).Union(tree.Kept).Intersect(x.kept.Union(r.book.Content)).Len())
+	x.Kept = min(x.Files, tree.Files.Intersect(x.kept.Union(r.book.Content)).Len())
 	x.Unkept = r.unshown(r.record.Taken.Headers.Minus(x.kept))
-	coming := r.comingFiles(x.kept)
-	x.Files, x.Kept = x.Files+coming, x.Kept+coming
+	for v := range r.each(x.kept.Intersect(tree.Waiting).Minus(r.archive.firm.Spared())) {
+		if v.Role == folder.Edit && len(tree.Siblings(&v.Meta)) == 0 { // A removed device's unsynced file shows only with its content.
+			x.Files, x.Kept = x.Files+1, x.Kept+1
+		}
+	}
 	for v := range r.each(r.record.Taken.Headers.Intersect(r.archive.kept())) {
 		if at, lost := before[v.Author]; lost && v.Time > at.UnixNano() {
 			x.Later++
 		}
 	}
 	return x.Taken, nil
-}
-
-// comingFiles counts those that the folder has yet to list, and whose content is kept. A removed device's unsynced
-// file shows only with its content, and one in a unit only with the rest of that state. It lets go of the lock meanwhile.
-func (r *Replica) comingFiles(kept causal.Set) int {
-	tree := r.archive.tree
-	parked, inView := tree.Parked(), slices.Clone(tree.Kept)
-	files := map[folder.FileID]bool{}
-	listed := func(v *folder.Version) bool { return !parked.Has(v.Dot) }
-	for v := range r.each(kept.Intersect(tree.Waiting.Union(parked)).Minus(r.archive.firm.Spared())) {
-		if v.Role == folder.Edit && !slices.ContainsFunc(tree.Siblings(&v.Meta), listed) {
-			files[v.File] = true
-		}
-	}
-	for v := range r.each(inView) {
-		delete(files, v.File)
-	}
-	return len(files)
 }
 
 // hasTaken reports whether the headers that have been taken are durable, and all that can show does.

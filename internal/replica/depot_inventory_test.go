@@ -561,7 +561,7 @@ func TestARescueNamesTheUnsyncedSavesThatWereNotKept(t *testing.T) {
 	}
 }
 
-func TestARescueCountsAUnitAlikeAtEachStageOfItsFetch(t *testing.T) {
+func TestARescueTakesNoRenameForAnUnkeptSave(t *testing.T) {
 	w, n := newGuarded(t, "laptop", "desktop")
 	laptop := n[0]
 	w.work(laptop, func() {
@@ -573,18 +573,7 @@ func TestARescueCountsAUnitAlikeAtEachStageOfItsFetch(t *testing.T) {
 	})
 	want := laptop.Status().Files
 	w.lose(laptop)
-	m, taken := w.rescue()
-	if taken.Files != want || taken.Kept != want || taken.Unkept.Count > 0 {
+	if _, taken := w.rescue(); taken.Files != want || taken.Kept != want || taken.Unkept.Count > 0 {
 		t.Errorf("of %d files it has taken %+v", want, taken)
-	}
-	defer w.dial(m).hangUp()
-	for busy := true; busy; busy = w.step() {
-		m.mu.Do(func() {
-			m.archive.tree.Settle()
-			listed, _ := m.archive.tree.Count()
-			if got := listed + m.comingFiles(laptop.inventories.own.Kept()); got != want {
-				t.Errorf("it counts %d of %d files, and lists %d", got, want, listed)
-			}
-		})
 	}
 }

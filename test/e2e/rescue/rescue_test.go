@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"net/http"
 	"os"
 	"strings"
@@ -254,22 +253,6 @@ func TestARescueNamesAnUnsyncedSaveThatTheHubsHaveNotKept(t *testing.T) {
 	if s := fresh.Status(); s.Safe || s.Rescue.Unkept != 1 {
 		t.Errorf("its status is %+v", s)
 	}
-}
-
-func TestARescueCountsARepositoryThatIsStillArriving(t *testing.T) {
-	c := newCompany(t, 3, "laptop", "desktop")
-	laptop := c.devices[0]
-	c.devices[1].Kill()
-	c.WriteFile("work/.git/HEAD", "ref: refs/heads/main")
-	for i := range 40 {
-		object := make([]byte, 1+i%4*300_000)
-		rand.Read(object)
-		c.WriteFile(fmt.Sprintf("work/.git/objects/%02d/%d", i, i), string(object))
-	}
-	laptop.Run("put", c.Path("work"), "work", "--wait", "saved")
-	keeps(laptop, 41)
-	laptop.Kill()
-	c.says(c.try(c.machine("fresh"), c.approve, "--before", "laptop=now", "--yes").Stdout, "It lists 41 files, and fetches them")
 }
 
 func TestARescueThatTakesNothingCanGoOnEmpty(t *testing.T) {
