@@ -47,6 +47,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 9130000106, `stocked`, at f4c9187e | It hangs | The simulator. A run was killed in a commit's fsync, and the device's next run finished the rescue inside that fsync. The old run's call was then resumed, and waited for the commit below it on the same thread. `block` now remembers that its call is a rescue. |
 | 9200000913, `stocked`, at 10ed7979 | A last rescue lacks a conflict copy that the members have | **Open**, and no loss. A device that joined again brought a version back, and that carrier was waived. The original then showed, and its chore found no carrier to strike. The carrier's bytes turned up 3 s later, and an edit of the original then left it as a spare copy. The rescued machine has the carrier in its history, under a strike of its own, as the chore intends. |
 | 9200001978, `stocked`, at 10ed7979 | A device is never filled | [Fixed](take-outlives-its-standby.md). |
+| 9200004107, `mishap-three`, at 67bbee38 | A machine still believes a mark | [Fixed](last-fetch-of-a-rescue-stays-due.md). |
 | 9200001456, `mishap-three`, at 10ed7979 | A file that nobody has is listed on an inventory's word | The check, which is not mended. A checkpoint vouches for a file that only the lost devices had, which the check allows. The rescued machine's user links it, and the check does not know the link for the same bytes. |
 | 9200002515, `rescues`, at 10ed7979 | A change of mode is gone | The check, which is not mended, and no rescue has a part in it. The file's unsynced bytes went with their author's disk and an emptied depot. The change of mode was said again on the earlier bytes, and shows. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |

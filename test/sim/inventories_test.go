@@ -33,3 +33,7 @@ func TestALoneMachineGivesUpALostSaveBeforeItShowsTheNext(t *testing.T) {
 func TestMembersFillAMachineWhoseStandbyGoesAsItTakes(t *testing.T) {
 	sweep(t, Sweep{Scene: "stocked", First: 9200001978, Seeds: 1})
 }
+
+func TestAMachineGivesUpALostFileThoughItsLastFetchWasUncommitted(t *testing.T) {
+	sweep(t, Sweep{Scene: "mishap-three", First: 9200004107, Seeds: 1})
+}
