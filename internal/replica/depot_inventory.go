@@ -52,6 +52,8 @@ type stocking struct {
 	failedEarly bool
 	// sound is the work on the inventory that a rescue would take, and fresh that on its successor.
 	sound, fresh *stockWork
+	// stepping is set during a step of that work, which lets go of the lock while no field shows what is in hand.
+	stepping bool
 	// pending is the parcel that awaits an answer.
 	pending *stockParcel
 	take    *take // depot_inventory_take.go
@@ -103,7 +105,7 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 		status.Unlisted = files.Minus(sound.Headers).Len()
 	}
 	if s := r.depot.session; s != nil && s.own != nil && s.own.Quota > 0 {
-		status.Busy = s.stirred || !s.agreed || !in.dueAt.IsZero() || s.pending != nil || s.sound.busy() || s.fresh != nil
+		status.Busy = s.stirred || s.stepping || !s.agreed || !in.dueAt.IsZero() || s.pending != nil || s.sound.busy() || s.fresh != nil
 	}
 	return status
 }
@@ -152,7 +154,7 @@ func (s *DepotSession) stocked() bool {
 		return true
 	}
 	w := s.sound
-	if !s.agreed || s.take != nil || w == nil || w.naming || w.unjudged || !in.dueAt.IsZero() || s.pending != nil && s.pending.work == w && s.pending.batch == nil {
+	if !s.agreed || s.stepping || s.take != nil || w == nil || w.naming || w.unjudged || !in.dueAt.IsZero() || s.pending != nil && s.pending.work == w && s.pending.batch == nil {
 		return false
 	}
 	next := w.queue
@@ -256,6 +258,8 @@ func (s *DepotSession) look() {
 // advanceStock sends names ahead of all content but a little that is new.
 func (s *DepotSession) advanceStock(w *stockWork) bool {
 	defer s.r.clock.Signal(Progress)
+	s.stepping = true
+	defer func() { s.stepping = false }()
 	switch {
 	case w.unjudged && (w.Complete || !w.naming):
 		s.judgeContent(w)

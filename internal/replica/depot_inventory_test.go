@@ -142,6 +142,29 @@ func TestARescueGivesALoneUserTheFolder(t *testing.T) {
 	}
 }
 
+// A stop asks from another goroutine, so the answer must hold whenever the lock is free.
+func TestAStopWaitsForTheInventoryBetweenItsSteps(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop := n[0]
+	w.work(laptop, func() { laptop.put("first", random(10)) })
+	l := w.dial(laptop)
+	defer l.hangUp()
+	w.run(time.Minute)
+	laptop.put("film", random(2<<20))
+	looks := 0
+	laptop.mu.Do(func() {
+		laptop.mu.Measure(func() int { looks++; return looks }, 0, func(int) {
+			if in, s := laptop.inventoryStatus(), laptop.depot.session; s != nil && s.stocked() && in.Unlisted == 0 && in.Kept != 2 {
+				t.Errorf("it calls its inventory done with %d of 2 files kept", in.Kept)
+			}
+		})
+	})
+	must.Get(0, laptop.during(laptop.DepositAll))
+	if kept := laptop.Status().Inventory.Kept; kept != 2 {
+		t.Errorf("it has stopped with %d of 2 files kept", kept)
+	}
+}
+
 func TestARescueGoesByCheckpoints(t *testing.T) {
 	w, n := newGuarded(t, "laptop")
 	laptop, text := n[0], random(100)
