@@ -69,9 +69,9 @@ Twice TCP needs a library that handles a run of packets as one, or bulk on TCP w
 ## The lane for passing on
 
 Notes were first passed on in the urgent lane, and the table above is of that. It made `TestSavePassesTheCopiesOfAnEarlierOne` fail about one run in eight: beside an earlier save's copies, the median to synced had risen from 38 ms to 42, and its limit is 44.
-Taking out the fresh fetches, the short pull, the larger frame or the dropped guess each left it at 41 or 42. With notes at the head of the bulk lane it is 38 again, in six runs of each, so that is the rule now.
+Taking out the fresh fetches, the short pull, the larger frame or the dropped guess each left it at 41 or 42. With notes at the head of the bulk lane it is 38 again, in six runs of each, so that became the rule for a while.
 
-**It costs much of the gain,** which one run of the tests on the made-up clock did not show. `TestNotesArePassedOnAheadOfFilms` then failed 11 runs of 28, and now takes the best of up to twelve, which is weaker and has had no second reader. These are three alternating runs of `both-ways`, alone on a quiet machine:
+**It costs much of the gain,** which one run of the tests on the made-up clock did not show. `TestNotesArePassedOnAheadOfFilms` then failed 11 runs of 28, and was changed to take the best of up to twelve. That was a mistake: it reran a test until it passed. These are three alternating runs of `both-ways`, alone on a quiet machine:
 
 | | Urgent lane, de3ec75c | Head of the bulk lane, f40b815c |
 |---|---|---|
@@ -79,10 +79,18 @@ Taking out the fresh fetches, the short pull, the larger frame or the dropped gu
 | Its p99, s | 0.72, 0.61, 0.64 | 2.4, 2.4, 2.8 |
 | Synced, p99, ms | 351, 280, 259 | 279, 261, 274 |
 
-Two seconds are worth more to a user than 4 ms, so the urgent lane should come back, without the delay to the receipt. The likely cause is that the first MiB of a large save is passed on as urgent too. That is untried.
-The urgent lane's worst of 0.7 to 0.9 s, at c2625e70, did not repeat here.
+The urgent lane's worst of 0.7 to 0.9 s, at c2625e70, did not repeat here. Two seconds are worth more to a user than 4 ms, so the urgent lane is back, and both tests are as they first were.
 
-The urgent lane had also shifted a seed of `TestUndoBringsBackASideThatWasMadeSpare` onto an older fault, which 4 to 8 of its first 40 seeds meet with any of these builds. Its four seeds miss it again, and that mends nothing: it is a known issue.
+The delay to the receipt came from the start of the large save. The guess was its whole first MiB, but it was only the one to three chunks that leave before the writer knows the size.
+The first peer passed those on as urgent, outside the bulk lane's pacing. The header that promises the rest comes right behind them, so at that header they now move to the bulk queue.
+
+| On the made-up clock | The median to synced, ms; the limit is 44 | Three notes in four on all, over the floor; the limit is 6 |
+|---|---|---|
+| Bulk lane | 38 | 1 to 13 |
+| Urgent lane, 6 runs | 36.5 to 43.9 | 1.0 to 1.3 |
+| Urgent lane, and a large save's start as bulk, 60 runs | 37.3 to 41.1 | at most 1.44 |
+
+The urgent lane also shifts seeds of `test/foldersim` onto older faults of units, which had to be fixed first.
 
 ## Left open
 

@@ -46,10 +46,26 @@ func (s *Scheduler) Relay(route []circle.DeviceID, came lane.Lane, items []Item,
 			rest = slices.Concat(rest, route[:n])
 		}
 		for _, item := range items {
+			if came == lane.Urgent && item.Step == Header {
+				p.demote()
+			}
 			p.relays[came].add(relayed{item, rest, now}, held)
 		}
 		return
 	}
+}
+
+// demote is called when a save has turned out to be large. Its first chunks came on the urgent lane, and go on with the rest.
+func (p *Peer) demote() {
+	r := &p.relays[lane.Urgent]
+	n := len(r.items)
+	for n > 0 && r.items[n-1].Step == Piece {
+		n--
+	}
+	for _, item := range r.items[n:] {
+		p.relays[lane.Bulk].add(item, false)
+	}
+	r.items, r.held = r.items[:n], max(r.held-(len(r.items)-n), 0)
 }
 
 // heads reports whether this device is the first of a route, which then lacks only the author.
@@ -139,6 +155,14 @@ func (s *Scheduler) takeRelayed(p *Peer, t Turn, now time.Time) (Item, bool) {
 // came is the lane on which the items of a turn for passing on have come.
 func (w Work) came() lane.Lane {
 	if w == Forward {
+		return lane.Urgent
+	}
+	return lane.Bulk
+}
+
+// forwardLane is the lane on which fresh saves are passed on to the peer.
+func (p *Peer) forwardLane() lane.Lane {
+	if p.takesUrgent(usualChunk) {
 		return lane.Urgent
 	}
 	return lane.Bulk

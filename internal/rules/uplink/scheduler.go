@@ -200,12 +200,12 @@ func (s *Scheduler) Take(p *Peer, t Turn, now time.Time) (Item, bool) {
 func (s *Scheduler) offer(p *Peer, l lane.Lane, next *Job, now time.Time) (work Work, trickle bool, at time.Time) {
 	pushes := p == s.first && next != nil && next.lane(p) == l
 	var forwardAt time.Time
-	if len(p.relays[lane.Urgent].items) > 0 && l == lane.Bulk {
+	if len(p.relays[lane.Urgent].items) > 0 && l == p.forwardLane() {
 		forwardAt = s.relayAt(p, lane.Urgent, now)
 	}
 	forwards := !forwardAt.IsZero() && !now.Before(forwardAt)
 	switch {
-	case forwards && (!pushes || next.large || !next.Fresh):
+	case l == lane.Bulk && forwards && (!pushes || next.large || !next.Fresh):
 		work = Forward
 	case l == lane.Bulk:
 		work, trickle, at = s.offerBulk(p, pushes, next, now)
@@ -213,6 +213,8 @@ func (s *Scheduler) offer(p *Peer, l lane.Lane, next *Job, now time.Time) (work 
 		work = Copy
 	case pushes:
 		work = Push
+	case forwards:
+		work = Forward
 	}
 	if !forwards {
 		at = earliest(at, forwardAt)

@@ -346,7 +346,7 @@ func TestRelayWaitsForTheReceiptAndDropsWhatIsStale(t *testing.T) {
 	b.Relay(route, lane.Urgent, items, b.now)
 	b.want(0, "")
 	b.Release()
-	b.want(0, "bcx:piece1 bcx:last1")
+	b.want(0, "Bcx:piece1 Bcx:last1")
 	b.Relay(route, lane.Bulk, items, b.now)
 	b.now = b.now.Add(2 * time.Second)
 	b.want(0, "bc:last1")
@@ -360,13 +360,13 @@ func (b *bench) relay(came lane.Lane, save, chunks int) {
 }
 
 func TestAFreshSaveIsPassedOnAheadOfLargeFiles(t *testing.T) {
-	for _, mbit := range []int{100, 1} {
+	for mbit, want := range map[int]string{100: "B:piece8*2 B:last8", 1: "b:piece8*2 b:last8"} {
 		b := three(t, mbit)
 		b.save(100, false)
 		b.relay(lane.Bulk, 7, 50)
 		b.relay(lane.Urgent, 8, 2)
 		b.all = b.all[1:]
-		b.want(0, "b:piece8*2 b:last8")
+		b.want(0, want)
 		if !b.Brings(b.all[0], dot(7), b.now) {
 			t.Error("a header that went ahead of the large file would not promise its content")
 		}
@@ -378,15 +378,15 @@ func TestPassingOnLeavesFirstCopiesHalfOfTheUplink(t *testing.T) {
 	b.save(100, false)
 	b.relay(lane.Urgent, 8, 50)
 	b.all = b.all[1:]
-	b.want(0, "b:piece8*9")
+	b.want(0, "B:piece8*9")
 	b.now = b.now.Add(b.all[0].transfer(10 * usualChunk))
-	b.want(0, "b:piece8*5")
+	b.want(0, "B:piece8*5")
 }
 
 func TestOnlyTheFirstPeerWaitsForItsReceipt(t *testing.T) {
 	b := three(t, 100)
 	b.Relay([]circle.DeviceID{{'c'}}, lane.Urgent, []Item{{Step: Last, Dot: dot(1)}}, b.now)
-	b.want(0, "c:last1")
+	b.want(0, "C:last1")
 }
 
 func TestASilentMemberGoesLastOnAFreshSavesRoute(t *testing.T) {
@@ -394,5 +394,13 @@ func TestASilentMemberGoesLastOnAFreshSavesRoute(t *testing.T) {
 	b.lines[1].silent = true
 	b.Relay([]circle.DeviceID{{'b'}, {'c'}}, lane.Urgent, []Item{{Step: Last, Dot: dot(1)}}, b.now)
 	b.Release()
-	b.want(0, "cb:last1")
+	b.want(0, "Cb:last1")
+}
+
+func TestTheStartOfALargeSaveIsPassedOnAsBulk(t *testing.T) {
+	b, route := three(t, 100), []circle.DeviceID{{'c'}}
+	piece := func(save byte) Item { return Item{Chunk: Chunk{ID: content.ChunkID{save}, Size: usualChunk}} }
+	b.Relay(route, lane.Urgent, []Item{piece(1), {Step: Last, Dot: dot(1)}, piece(2), piece(2)}, b.now)
+	b.Relay(route, lane.Urgent, []Item{{Step: Header, Dot: dot(2)}}, b.now)
+	b.want(0, "C:piece1 c:piece2 C:last1 c:piece2 C:header2")
 }

@@ -16,17 +16,7 @@ var homeLine = wan.Shape{RTT: 40 * time.Millisecond, Mbit: 20}
 
 const filmSize = 10_000_000
 
-// Three notes in four are on all within 1 to 13 times the floor, by chance, and within 10 to 20 if they queue with
-// the films. So only the best of several tries tells the two apart.
 func TestNotesArePassedOnAheadOfFilms(t *testing.T) {
-	best, floor := time.Hour, 3*homeLine.Floor(40_000)
-	for try := 0; try < 12 && best > 6*floor; try++ {
-		best = min(best, notesBesideFilms(t))
-	}
-	within(t, "three notes in four on all", best, floor, 6)
-}
-
-func notesBesideFilms(t *testing.T) (wait time.Duration) {
 	farApart(t, 4, homeLine, func(c *farCircle) {
 		c.warm()
 		c.put(0, filmSize)
@@ -40,9 +30,8 @@ func notesBesideFilms(t *testing.T) (wait time.Duration) {
 		}
 		waiting.Wait()
 		slices.Sort(waits)
-		wait = waits[8]
+		within(t, "three notes in four on all", waits[8], 3*homeLine.Floor(40_000), 6)
 	})
-	return wait
 }
 
 // Nothing passes on to a member what it has missed. It asks peers that have films to send.
