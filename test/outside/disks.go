@@ -83,7 +83,7 @@ func (r *run) loseDisk(m *machine, old bool) {
 func (r *run) noteLoss(m *machine, loss trace.Loss) {
 	r.syncDisk(m) // or a power cut would undo the loss
 	m.endEditor()
-	loss.Node = m.Name
+	loss.Node, m.restored = m.Name, m.restored || loss.Old && loss.Whole
 	r.trace.Losses = append(r.trace.Losses, loss)
 }
 

@@ -35,6 +35,7 @@ type machine struct {
 	asleep          atomic.Bool    // between its shifts
 	running, paused bool
 	locked          bool
+	restored        bool            // its home has been put back from a backup since it joined
 	raiding         bool            // a thief has it
 	flags           []string        // for its next start
 	backups         []string        // copies of its home under its present key

@@ -18,7 +18,7 @@ func (r *run) join(m, sponsor *machine) {
 	start := r.now()
 	sponsor.JSON(&invite, "invite")
 	m.JSON(&joined, "join", invite.Code, "--name", m.Name)
-	m.id, m.backups = joined.Device, nil
+	m.id, m.backups, m.restored = joined.Device, nil, false
 	r.noteMembership(trace.Membership{Span: r.since(start), Kind: trace.Join, By: sponsor.Name}, m)
 	r.start(m)
 	r.members = append(r.members, m)

@@ -33,11 +33,16 @@ func (r *run) adminDoes(command ...string) {
 
 func (r *run) startPolicy() {
 	if r.org != nil {
+		if len(r.sealable()) == 0 {
+			r.join(r.newMachine(), r.members[0])
+		}
 		r.setPolicy("hub")
 		r.world.Eventually("an eviction would seal every member", func() error {
 			var rows []struct{ Name, State string }
 			_, err := r.ask(&rows, "devices", "--unsealed")
-			if i := slices.IndexFunc(rows, func(row struct{ Name, State string }) bool { return row.State == "member" }); i >= 0 {
+			if i := slices.IndexFunc(rows, func(row struct{ Name, State string }) bool {
+				return row.State == "member" && slices.ContainsFunc(r.sealable(), func(m *machine) bool { return m.Name == row.Name })
+			}); i >= 0 {
 				return fmt.Errorf("%s is listed as unsealed", rows[i].Name)
 			}
 			return err
@@ -48,6 +53,11 @@ func (r *run) startPolicy() {
 	}
 }
 
+// sealable returns the members that the policy covers. A home that was restored before it has to join again.
+func (r *run) sealable() []*machine {
+	return slices.DeleteFunc(slices.Clone(r.members), func(m *machine) bool { return m.restored })
+}
+
 // seize takes a device's disk and secret while it is off, and has the admin evict it. The
 // thief then tries to open it, before and after some hubs lose their disks.
 func (r *run) seize() {
@@ -56,7 +66,7 @@ func (r *run) seize() {
 		return
 	}
 	s := r.seizure
-	s.device = pick(r.rng, r.members)
+	s.device = pick(r.rng, r.sealable())
 	r.kill(s.device).undo = func() {}
 	off := r.now()
 	s.since = time.Now()

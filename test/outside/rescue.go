@@ -98,7 +98,11 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 		return
 	}
 	next := r.anotherThan(fresh)
-	if r.mustFit(c, tightQuota/128, "just after its rescue"); r.squeeze == nil { // The rescued files may fill a tight quota.
+	var status struct{ Depot string }
+	if r.squeeze == nil || !fresh.get(&status, "status") || status.Depot != "full" { // It deposits the rescued files too.
+		r.mustFit(c, tightQuota/128, "just after its rescue")
+	}
+	if r.squeeze == nil {
 		r.finishWork(fresh, r.now())
 	}
 	r.sleep(fresh)
