@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/test/trace"
@@ -218,7 +219,8 @@ func (r *run) endInSleep(m *machine) {
 	r.end(frozen)
 }
 
-// recoverWork runs recover until it first succeeds. A user would not try again after that.
+// recoverWork runs recover until it first succeeds, or has taken all that is whole. A user would not try
+// again after that, so the judge then asks for all that was called deposited.
 func (r *run) recoverWork(m, of *machine, before time.Duration) {
 	command := []string{"recover", of.id, "--yes"}
 	if before != trace.Forever {
@@ -227,10 +229,10 @@ func (r *run) recoverWork(m, of *machine, before time.Duration) {
 	r.world.Eventually(m.Name+" has recovered the work of "+of.Name, func() error {
 		c := r.newClient(m, 13)
 		a := m.command(nil, command...)
-		if a.outcome != trace.OK {
+		if a.outcome != trace.OK && !strings.Contains(a.detail, "whole changes were taken") {
 			return errors.New(a.detail)
 		}
-		a.detail = string(a.body)
+		a.detail += string(a.body)
 		r.trace.Recoveries = append(r.trace.Recoveries, trace.Recovery{Call: c.call("cli", a), Of: of.Name, Before: min(before, r.now())})
 		return nil
 	})

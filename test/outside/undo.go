@@ -138,12 +138,7 @@ func (r *run) awaitUndo() {
 		want[strings.TrimPrefix(item.Path, d.Dir+"/")] = item.Sum
 	}
 	undone := func(m *machine) bool {
-		var status struct {
-			Waiting map[string]any `json:"undos_waiting"`
-		}
-		if r.sync(m); m.get(&status, "status") && status.Waiting[d.thief.id] != nil {
-			r.takeBack(m)
-		}
+		r.sync(m)
 		found := r.download(func(to string) { m.Try(nil, "get", d.Dir, to) })
 		maps.DeleteFunc(found, func(name, sum string) bool {
 			return strings.HasPrefix(name, "dir0/file0") && (sum == d.Before[0].Sum || d.Edit != nil && sum == d.Edit.New.Sum)
@@ -151,6 +146,14 @@ func (r *run) awaitUndo() {
 		return maps.Equal(found, want)
 	}
 	for limit := r.now() + undoWithin; r.now() < limit && slices.ContainsFunc(r.members, func(m *machine) bool { return !undone(m) }); {
+		for _, m := range r.members {
+			var status struct {
+				Waiting map[string]any `json:"undos_waiting"`
+			}
+			if m.get(&status, "status") && status.Waiting[d.thief.id] != nil {
+				r.takeBack(m)
+			}
+		}
 		time.Sleep(r.Step)
 	}
 	d.thief.raiding, r.raid = false, nil
