@@ -128,6 +128,7 @@ func (r *run) restoreShares() {
 		_, _ = r.ask(new(any), "restore-shares") // It may be too soon for a hub or a device.
 		for _, m := range r.members {
 			if s := new(trace.Status); !m.get(s, "status") || s.State == "locked" {
+				m.Try(nil, "unlock") // A remade share needs the phrase.
 				return fmt.Errorf("%s has %+v", m.Name, s)
 			}
 		}
