@@ -139,7 +139,7 @@ func (j *judge) collected(r trace.Read, c *trace.Change) bool {
 		return s.Node == r.Node && s.Outcome == trace.OK && s.Round == c.Round && c.DepositedAt < s.Start && s.End < r.Start &&
 			slices.ContainsFunc(s.Hubs, func(hub string) bool { return j.metHubs(hub, c.DepositedAt, hearing) < s.Start })
 	}
-	if c.DepositedAt == 0 || c.Node == r.Node || !slices.ContainsFunc(j.Collections, asked) {
+	if c.DepositedAt == 0 || c.Node == r.Node || !slices.ContainsFunc(j.Collections, asked) || j.mayGiveWay(c, r) {
 		return false
 	}
 	waiting := trace.Span{Round: c.Round, Start: c.Start, End: c.DepositedAt}

@@ -44,6 +44,7 @@ func (j *judge) attempts(r trace.Rescue) (round int, entered bool) {
 func stolen(r trace.Rescue, c *trace.Change) bool { return c.Node == r.Of && c.Start > r.Before }
 
 // inheritance checks that the new machine has what the lost device had, unless another had changed it unseen.
+// With no member left to supply it, a file that was not kept may go.
 func (j *judge) inheritance(r trace.Rescue, round int) {
 	for _, had := range r.Had {
 		kept := had.Sum != "" && had.Size <= largestKept
@@ -51,7 +52,7 @@ func (j *judge) inheritance(r trace.Rescue, round int) {
 		changed := func(c *trace.Change) bool {
 			return c.Round == round && c.Node != r.Of && c.Node != r.Node && c.Old.Path == had.Path && (had.Sum == "" || c.Old == had.Item)
 		}
-		judged := !j.unrecorded[j.file(had.Path)] && !strings.HasSuffix(had.Path, trace.Scratch) && len(j.atPath[had.Path]) > 0
+		judged := (kept || !r.Alone) && !j.unrecorded[j.file(had.Path)] && !strings.HasSuffix(had.Path, trace.Scratch) && len(j.atPath[had.Path]) > 0
 		if judged && !slices.ContainsFunc(r.Got, got) && !slices.ContainsFunc(j.atPath[had.Path], changed) {
 			j.fail(notRescued, round, "%s lacks %v, of %d bytes, which %s had", r.Node, had.Item, had.Size, r.Of)
 		}

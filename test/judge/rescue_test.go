@@ -40,7 +40,10 @@ func attempts(at time.Duration, a trace.Attempt, outcome trace.Outcome) doctor {
 
 var tooLarge = rescue(func(r *trace.Rescue) { r.Had[0].Size = largestKept + 1 })
 
+var alone = rescue(func(r *trace.Rescue) { r.Alone = true })
+
 var rescueFaults = []fault{
+	{"a small file goes with the last member", notRescued, all(rescuedEmpty, alone)},
 	{"the phrase and an approval are refused", rescueFailed, rescueRefused},
 	{"an approval is enough", rescuedUnasked, all(rescued, attempts(1590, trace.Attempt{Approved: true}, ok))},
 	{"the phrase is enough", rescuedUnasked, all(rescued, attempts(1590, trace.Attempt{RightPhrase: true}, ok))},
@@ -56,6 +59,7 @@ var rescueFaults = []fault{
 }
 
 var rescueExcuses = []excuse{
+	{"no member is left to supply it", notRescued, all(rescuedEmpty, tooLarge), alone},
 	{"it was interrupted", rescueFailed, rescueRefused, rescue(func(r *trace.Rescue) { r.Attempts[1].Interrupted = true })},
 	{"another member had deleted it", notRescued, rescuedEmpty, changes(1400, "b", trace.Saved, note, none)},
 	{"it is too large to be kept", notRescued, rescuedName, tooLarge},

@@ -6,6 +6,13 @@ import (
 	"lockbox/test/trace"
 )
 
+// mayGiveWay reports whether a third member could have collected a deposit before a read. A full depot may then drop it.
+func (j *judge) mayGiveWay(c *trace.Change, r trace.Read) bool {
+	return slices.Contains(j.Tight, c.Round) && slices.ContainsFunc(j.peers(c.Call), func(peer string) bool {
+		return peer != r.Node && slices.ContainsFunc(j.Hubs, func(hub string) bool { return !j.apart(hub, peer, c.Start, r.Start) })
+	})
+}
+
 // room checks what has to get through a depot whose quota is tight.
 func (j *judge) room() {
 	for _, f := range j.Fits {

@@ -64,7 +64,7 @@ func (r *run) timeOfDay(t time.Duration) string {
 
 func (r *run) rescue(laptop *machine, allLost bool) {
 	fresh := r.newMachine()
-	x := trace.Rescue{Node: fresh.Name, Of: laptop.Name}
+	x := trace.Rescue{Node: fresh.Name, Of: laptop.Name, Alone: allLost}
 	defer func() { r.trace.Rescues = append(r.trace.Rescues, x) }()
 	x.Had = r.lastSitting(laptop)
 	time.Sleep(2 * time.Second) // A time is given in whole seconds.

@@ -37,7 +37,7 @@ func (r *run) tighten() {
 	c.put("api", trace.Item{}, s.film, c.content(c.token(), 1<<20), "")
 	r.world.Settle(nodes(r.members)...)
 	r.adminDoes("policy", "--depot-size", fmt.Sprint(tightQuota))
-	r.squeeze = s
+	r.squeeze, r.trace.Tight = s, append(r.trace.Tight, r.round)
 }
 
 func (r *run) loosen() {

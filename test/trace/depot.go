@@ -49,6 +49,8 @@ type Rescue struct {
 	// Node is the new machine. Of is the device that was lost, and Before the time that was given for it.
 	Node, Of string
 	Before   time.Duration
+	// Alone says that every other device was lost too.
+	Alone bool `json:",omitempty"`
 	// Had is what that device listed when it last said that a rescue would work, with nothing left to add.
 	Had      []Listed
 	Attempts []Attempt

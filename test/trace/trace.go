@@ -67,9 +67,11 @@ type Trace struct {
 	Handouts    []Handout    `json:",omitempty"`
 	Collections []Collection `json:",omitempty"`
 	Recoveries  []Recovery   `json:",omitempty"`
-	Crossings   []Crossing   `json:",omitempty"`
-	Fits        []Fit        `json:",omitempty"`
-	Rescues     []Rescue     `json:",omitempty"`
+	// Tight are the rounds in which the quota was too small for the load.
+	Tight     []int      `json:",omitempty"`
+	Crossings []Crossing `json:",omitempty"`
+	Fits      []Fit      `json:",omitempty"`
+	Rescues   []Rescue   `json:",omitempty"`
 
 	Undos []Undo `json:",omitempty"`
 	// Policies are the rounds in which unlocking needed the hubs.
