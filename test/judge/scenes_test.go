@@ -101,6 +101,7 @@ var sceneExcuses = []excuse{
 
 	{"the other file was recovered from it", linkSpread, marksAlso("other"), marksAlso(note.Path + " (unfinished 1)")},
 	{"a save through the mount spares a conflict copy", cameBack, leavesBase, byMount},
+	{"a cache cannot compare it with what it has dropped", cameBack, all(leavesBase, byMount, savedBy(right, "a")), cachedIn(1, "a")},
 	{"a rewrite through the mount had failed", invented, leftBeside("note (unfinished 1)"), rewrites("mount", failed)},
 	{"the writer had made the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Node = "a" }},
 	{"the write came before the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Span = span(1460) }},
