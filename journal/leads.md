@@ -5,14 +5,14 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 ## Left open by rescue, laptops and the fleet
 
-- Nothing undoes a standby's eviction, though its ticket and inventories stay for 30 days. The simulator has no units, so rule 12 has only unit tests and the model.
-- After a `mv` of a listed file that is not here, `sync --wait deposited` on a rescued machine fails until a member is on. The `unsent` notice does not count a rewrite that is still open.
+- The simulator has no units, so rule 12 has only unit tests and the model.
+- The `unsent` notice does not count a rewrite that is still open.
 - On busy links, the p90 of a refill's small saves rose from 1.0 to 1.3 s with the changes for them, and which one did it is not known.
-- `TestDirectoriesKeepTheirTimesAcrossRuns` failed once on libfuse: after a kill, a new directory had lost the time that `touch` had set. It is not traced.
-- With every packet lost and the host busy, the guest once slept before its keys were erased, and then did not say what had not got out.
-- The simulator can hang in a rescue (`stocked`, 9130000106). Its `checkLastRescue` checks nothing when a lost save differs.
-- `test/foldersim`'s scenes run on a few seeds each. With more, two of them meet faults that are among the known issues, so a change to the order of messages can fail them.
-- `Entrust` carries a circle's whole log in a hello of 64 KiB, which about 35 joins outgrow. That is by reading, and a `Plea` may make up for it.
+- A rescued machine takes each rescued file for one with a single copy, and deposits it again, which can fill a small depot. Its `rescue.fetching` stays above 0 while one hub is down. After a rescue into an evicted home, `status` once counted more unsynced files than it had.
+- `admin devices --outdated` does not list a member of 0.3.1 in a circle with a standby.
+- Under a full depot, a device that had heard of a concurrent save, and could not get it, once gave that save's base, which was older than what it had shown (seed 8310 of the outside check). No edit was lost, and four replays did not repeat it. `stepsBack` does not look at the other side of the conflict.
+- Once, `verify` on a device from a backup called damaged a file that an evicted device had never finished sending (seed 8009). It is not traced.
+- The share that `status` gives of a file which has grown while it crosses in parts is too low.
 - Hubs with standbys have had no load test, nor a start with many inventories. A small run took 23% more CPU with them. A hub sends `Standbys` again though nothing has changed.
 - A save after an import takes about 48 ms or over 130, with or without a standby. A farther depot may be chosen.
 - Any signal, even a stop, makes a call that waits on the mount fail with `EINTR`. `cd` and `test -e` take that for a missing file.
@@ -23,8 +23,8 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 ## Left open by the depot at real sizes
 
-A possible loss, by reading: an edit's author and the holder of its base use different keepers, which have yet to pass on either parcel. The holder deletes the base on a full disk, and the author is lost before the deletion reaches its keeper.
-Closing that takes a keeper's word that the others have the deletion, which no frame gives.
+A possible loss, by reading: while two keepers lag, the limits of history or of a cache can free an edit's base if it is in a unit, or if the member's report of it has not come. [The case of a full disk](bugs/base-freed-while-keepers-lag.md) was real, and is fixed.
+Closing the rest takes a keeper's word that the others have a deletion, which no frame gives. That would also let a full disk free a deleted file at once again.
 
 Seen, and in 0.3.1 too:
 

@@ -8,11 +8,13 @@
 
 - **A replacement laptop gets in with no other device on.** `lockbox rescue`, or `lockbox open`, takes the owner phrase and a helpdesk's approval. It gives every name, pinned and recent files, and with one device all that fits. The lost laptop's work is taken up to a time that you give.
 - `status` says whether a rescue would work, and what the hubs keep for it. `admin devices --no-standby` lists who has none. Hubs store about three times as much, and an import of small files uploads 13% more.
+- `admin evict --standby` refuses for someone with no device left, unless `--forgo` is given.
 - `evict --since` also evicts what a lost device has admitted since.
 
 ### Laptops and company services
 
 - **Under NetworkManager, the last changes and the word of a lock leave before the network goes.** If they cannot, you are told on waking. A program that saves when it is warned of a sleep gets 2 to 3 s to finish, and one that waits for a file holds up no lock.
+- The packages hold a sleep for up to 30 s, until a locking device has erased its keys.
 - The packages make `/etc/lockbox`, and `lockbox unlock` works on a home server. On Windows, moving a file that is not here over another fails as busy while it is fetched, and no longer stops the drive.
 - Sign-on works with a provider that gives `email` only through UserInfo, or wants a client secret. Both need the laptop upgraded too.
 - A refused proxy password is tried three times in a working day. A bucket may have a virtual-hosted address, or a path in its endpoint. A list may have a line break in a quoted cell.
@@ -42,14 +44,19 @@ These need this release on the hub. Parts need it on both devices too.
 - **A unit's state that fails its seal is named `(incomplete)`,** and never takes the name. Any device refills a directory that was moved while another deleted it. A deleted unit stays deleted, and a new circle keeps a side that had yet to show.
 - **An undo goes on whenever more of the thief's changes come,** by any route, and keeps other members' work. `status` lists what it could not take back.
 - `put` heeds an export's list of ignored files, and rules that `get` has set aside. `get DIR` on a metered link fetches the files that are not listed yet. `syncfs` fails if the disk has.
-- **The version that a deposited edit builds on outlasts a full disk, its age and a cache.** So in a circle with hubs, deleting a shared file of over 128 KiB on a full disk frees its room only once every hub or the members have the deletion, or at `history --purge`.
+- **The version that a deposited edit builds on outlasts a full disk, its age and a cache.** So deleting a shared file of over 128 KiB on a full disk frees its room only once the other members have been on, or at `history --purge`. With a single hub it is enough that the hub has the deletion.
 - A device that starts or wakes on a full disk refuses the names that the depot has changed. After a waking, a path opens nothing through a moved directory or an old symbolic link, which costs each use of a link one request.
 - Rare faults are fixed in which a deleted file or an earlier version came back, a change of name or mode was called deposited ahead of its bytes, a restart called a save synced or showed saves out of order, a large file that was read while it was collected stayed absent, or `recover --discard` refused for good.
-- While large files are being sent, a small save reaches every device within about 4 s, from 7 to 11. Passing it on can take half of a device's uplink.
+- While large files are being sent, a small save is passed on ahead of them. Passing it on can take half of a device's uplink.
 - Listing a very large directory no longer stalls the mount. On Linux a repeated `put` does not read unchanged files, and a long rewrite on the mount is sent as it is written.
 - A device that has yet to get the folder deposits what it saved before a restart. Deleting a file of which only the start has come no longer lets it come back.
 - `put` and `get` of many small files take about 40% less time. A large download needs under 1.1 times its size on the disk, not twice. Deleting a large file ends its upload on a metered link.
 - A transaction over attached databases is never half committed. A bare repository that is made again syncs its `config`.
+
+- What a program has written through a mapping is sent before a sleep. An empty new file that has been closed outlasts a kill. A directory keeps a time that was set while a new file in it was open.
+- A second local copy that is new to the device no longer replaces the first one's edit, if a command has read the path. An export's ignored files stay ignored if `put` or `cp` brings back any part of it.
+- An undo no longer sets your later work aside for a thief's changes that cancelled out, and its list agrees more often with what it does. A unit's copy that is edited to equal the unit goes. A deleted unit that comes back shows all at once.
+- A metered device that opens a file and gets its earlier version asks the depot for the new one. A lone device that dies as it admits another no longer leaves the newcomer waiting.
 
 ### What you are told
 
@@ -57,6 +64,7 @@ These need this release on the hub. Parts need it on both devices too.
 - `sync` waits for what the circle's other hubs hold, and fails while a leaver's deposit awaits `recover`.
 - Every way to evict warns of the same losses. Deposited work is not called the only copy, nor an upload under way safe.
 - `status` does not call a depot that is turned off ready, nor a device safe whose full disk refuses the others' changes.
+- A `sync` that finds lost saves prints every path, and the API gives them as `lost`.
 - `service install` returns once the device answers, or fails with the cause.
 - The page's lists for Recover, Undo and Restore have one row for each repository.
 
