@@ -89,7 +89,8 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 	}
 	r.enter(&x, fresh, hubs[0], lost)
 
-	r.awaitQuiet(fresh) // With a hub down, it goes on asking for what the others lack.
+	// It may first wait for a frozen hub. Its count of files to fetch is no guide, and stays while a hub is down.
+	r.awaitQuiet(fresh, longerThanPassing)
 	c := r.newClient(fresh, 20)
 	x.Got = c.readAll(r.listAll(fresh), func(e row) bool { return e.Local || e.Size < tooLargeToKeep })
 	if allLost {
@@ -122,7 +123,7 @@ func (r *run) lastSitting(m *machine) (had []trace.Listed) {
 	}
 	r.world.Eventually(m.Name+" has left its files for a rescue", func() error {
 		var s rescueStatus
-		r.awaitQuiet(m)
+		r.awaitQuiet(m, lull)
 		entries := r.listAll(m)
 		had = c.readAll(entries, func(e row) bool { return e.Local })
 		if err := r.closeLid(m, began); err != nil {

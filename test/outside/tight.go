@@ -14,6 +14,8 @@ const (
 	tightQuota = 16_000_000
 	// largeBudget is what the clients of a tight round may add in large files.
 	largeBudget = 3 * tightQuota
+	// lull is how long a device with every hub in reach must be quiet, for its turn to be over.
+	lull = 2 * time.Second
 )
 
 // A squeeze is a round with a tight quota.
@@ -132,15 +134,15 @@ func (m *machine) behind() error {
 func (r *run) takeTurn(m *machine, do func()) {
 	began := r.wake(m)
 	r.stopWork(m)
-	r.awaitQuiet(m)
+	r.awaitQuiet(m, lull)
 	do()
 	_ = r.closeLid(m, began) // A file may be crossing.
 	r.sleep(m)
 }
 
 // awaitQuiet waits until a device has moved next to nothing for a while.
-func (r *run) awaitQuiet(m *machine) {
-	const while, chatter = 2 * time.Second, 32 << 10
+func (r *run) awaitQuiet(m *machine, while time.Duration) {
+	const chatter = 32 << 10
 	before := int64(-chatter)
 	r.world.Eventually(m.Name+" has ended its transfers", func() error {
 		var s struct {
@@ -169,7 +171,7 @@ func (r *run) passFilm(author, taker *machine) {
 		if saved := c.put("api", x.Old, x.New.Path, content, old.etag); old.outcome != trace.OK || saved != trace.Saved {
 			r.t.Fatalf("%s reads the film as %s, and saves it as %s", author.Name, old.outcome, saved)
 		}
-		r.awaitQuiet(author)
+		r.awaitQuiet(author, lull)
 		r.mustFit(c, tightQuota/128, "while a larger file than the quota waited")
 	})
 	for crossed := false; !crossed && len(x.Turns) < mostTurns; {
