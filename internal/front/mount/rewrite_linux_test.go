@@ -116,3 +116,24 @@ func TestALongRewriteIsSentAsItIsWrittenUnlessItIsIgnored(t *testing.T) {
 		t.Errorf("%d bytes were sent for a file of %d", sent, size)
 	}
 }
+
+func TestSyncBeforeTheFirstWriteOfASaveByRename(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "old")
+	sync(a, b)
+	editor := a.start(`exec python3 -uc "$1"`, `
+import os
+os.rename("f", "f~")
+f = os.open("f", os.O_WRONLY | os.O_CREAT)
+print("created")
+input()
+os.write(f, b"new")
+os.close(f)`)
+	editor.await("created")
+	a.Run("sync")
+	fmt.Fprintln(editor.in)
+	editor.finish()
+	sync(a, b)
+	b.expect("f", "new")
+	b.expectFiles(".", "new", "old")
+}

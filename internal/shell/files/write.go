@@ -151,8 +151,10 @@ func (f *Folder) IgnoredLease() (*replica.Lease, error) {
 	return r.Lease(lane.Urgent), nil
 }
 
-// Ignores reports whether a lease holds the content of an ignored file.
-func (f *Folder) Ignores(lease *replica.Lease) bool { return lease.Replica() != f.shared.r }
+// Ignores reports whether a lease holds the content of an ignored file. A file that has never been written has none.
+func (f *Folder) Ignores(lease *replica.Lease) bool {
+	return lease != nil && lease.Replica() != f.shared.r
+}
 
 // NewEditor returns an editor that writes through a lease from LeaseFor. What is
 // ignored is never sent, so programs do not wait for it to be compressed.
