@@ -5,6 +5,8 @@ import "lockbox/test/sim"
 // retiring returns the mutations of the rule that only a synced save retires another.
 func retiring() []Mutation {
 	const facts, state = "replica/firm.go", "rules/firm/state.go"
+	// History's floor would keep the version too, but only while the disk has room.
+	noFloor := Edit{"replica/history.go", "floor := h.floor(due)", "floor := causal.Set(nil)"}
 	return []Mutation{
 		{"hide-before-content", sim.Honest, "lets a save take effect as soon as its header comes", []Edit{
 			{facts, "x.Firm || r.book.Synced(d)", "true"}}},
@@ -22,10 +24,10 @@ func retiring() []Mutation {
 		{"reader-asks-nobody", sim.Honest, "calls content not here while a member in reach has it", []Edit{
 			{"replica/demand.go", "return l.demand(id, lane.Urgent).Done", "done := make(chan struct{})\nclose(done)\nreturn done"}}},
 		{"retire-when-here", sim.Kept, "lets an unsynced save retire the one before", []Edit{
-			{state, "at == inEffect && (s.here.Has(d) ||", "s.here.Has(d) || at == inEffect && ("}}},
+			{state, "at == inEffect && (s.here.Has(d) ||", "s.here.Has(d) || at == inEffect && ("}, noFloor}},
 		{"hidden-is-history", sim.Kept, "lets a synced version expire while only an unsynced one hides it", []Edit{
 			{facts, "a.firm.Spared().Minus(a.firm.Pending()).Intersect(a.tree.Past).Union(a.r.earlier.Dots())", "a.r.earlier.Dots()"},
-			{facts, "a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier", "a.r.earlier"}}},
+			{facts, "a.firm.Spared().Has(d) && !a.firm.Pending().Has(d) || a.r.earlier", "a.r.earlier"}, noFloor}},
 		{"no-last-whole-version", sim.Kept, "lets a file go before its successor is here", []Edit{
 			{"rules/fallback/fallback.go", "if len(edits) == 0 {", "if true {"}}},
 	}

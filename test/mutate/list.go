@@ -40,7 +40,8 @@ func All() []Mutation {
 		{"thief-admits", sim.Agreed, "counts joins that race their sponsor's eviction", []Edit{
 			{"rules/circle/fold.go", "f.nodes[r].Kind != Leave &&", "f.nodes[r].Kind == Phrase &&"}}},
 		{"log-not-synced", sim.Agreed, "calls an eviction seen before it is on disk", []Edit{
-			{"base/disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"}}},
+			{"base/disk/disk.go", "temp))\n\t}\n", "temp))\n\t}\nreturn nil\n"},
+			{"base/disk/disk.go", "return fsys.SyncDir(dirs...)", "return nil"}}},
 
 		{"keep-old-wraps", sim.Rewrapped, "rewraps, but leaves the old segments on disk", []Edit{
 			{"storage/shelf/rewrite.go", "Index.Remove(nums...)", "Index.Remove(nums[:0]...)"}}},
