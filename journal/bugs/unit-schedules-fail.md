@@ -40,6 +40,7 @@ From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed 
 | 17002625, the one failure in 10,000 from 17000000 | [A rename that showed too soon](rename-shows-unit-before-its-founding.md) |
 | 16141943, 16112639 | [A unit's directory that came back with no stamp](restored-bundle-shows-empty-at-first.md) |
 | 21002594, the one failure in 3,000 from 21000000 | [Plain work that passed for later](undo-takes-earlier-plain-work-for-later.md) |
+| 22004610 and 22004435, the failures in 5,000 from 22000000 | [A unit dropped for a copy that then went](unit-dropped-for-a-copy-that-goes-as-deleted.md), and [an index beside its look](refill-brings-back-an-index-and-its-look.md) |
 | 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
 
 ## Open
@@ -51,6 +52,7 @@ Any change to the replica may shift a schedule.
 | Seed | Mask | What happens |
 |---|---|---|
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all of them and the depot are in reach at once. With that added at their end, 14003202 and 16122532 pass every check. The other three no longer repeat. The unit shows whole meanwhile, and `recover` has named the change. |
+| 23000789 | 0 | A whole side is named as incomplete, with all its files. A power cut has taken two saves, and two puts later the line has lost the tag that tells their run from the next. So `showsTorn` takes them to be on the way to the state. To ask for the tag would let a side that does lack a file pass for whole. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 
 `TestAnUndoTakesBackASideThatWasPlainWhenItParted` meets a stall like the first if its devices only take turns. The device that saved in the plain directory keeps the other's founding parked until it has

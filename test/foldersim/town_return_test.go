@@ -133,3 +133,38 @@ func TestANewcomerGetsAUnitThatHasComeBack(t *testing.T) {
 		})
 	}
 }
+
+// A move into the trash deletes the unit's directory. Another device has meanwhile copied the state before that.
+func TestAUnitIsNotDroppedForACopyThatIsToGoAsDeleted(t *testing.T) {
+	townScene(t, plainly, func(s *townSchedule, a, b *device) {
+		s.use(a, true, func(u *user) {
+			u.write("marked/"+unit.MarkerName, nil)
+			u.save("marked/a")
+		})
+		s.level()
+		s.use(a, true, func(u *user) { u.save("marked/b") })
+		s.turn(a)
+		s.use(b, true, func(u *user) { u.save("marked/c") })
+		s.use(a, true, func(u *user) {
+			u.move("marked", ".Trash-1000/files/marked")
+			u.move(".Trash-1000/files/marked", "marked")
+		})
+		s.turn(b)
+		s.turn(a)
+	}, 3, 4, 5, 6, 7, 8) // The order of two random ids decides.
+}
+
+func TestARefillByAThirdDeviceBringsBackOneIndex(t *testing.T) {
+	townScene(t, climate{history: "full", size: 4}, func(s *townSchedule, looker, mover *device) {
+		third, deleter := s.devices[2], s.devices[3]
+		s.use(deleter, true, func(u *user) { u.removeEach("p/.git") })
+		s.use(looker, true, func(u *user) { u.look("p/.git") })
+		s.use(mover, true, func(u *user) { u.move("p/.git", ".git") })
+		for _, d := range []*device{looker, third, deleter} {
+			s.visit(d)
+		}
+		s.connect(mover, third)
+		s.run(10 * time.Second)
+		s.visit(third)
+	})
+}

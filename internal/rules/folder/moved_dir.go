@@ -206,7 +206,8 @@ func (r *refilling) gather(d *dir, whole bool) {
 	}
 	for name := range r.namesIn(g, historyRows) {
 		had := slices.DeleteFunc(r.t.pastAt(g, name), func(v *Version) bool {
-			return v.Order > r.cut || v.by.order < r.cut || slices.Contains(v.by.Authors, r.winner.Author)
+			// A look at a file that the sweep has deleted can be the cut itself, and that file then comes back.
+			return v.Order > r.cut || v.Order == r.cut && v.isLook() || v.by.order < r.cut || slices.Contains(v.by.Authors, r.winner.Author)
 		})
 		for _, v := range withoutSpareLooks(had, func(v *Version) (*Version, string) { return v.ifEdit(), name }) {
 			switch {

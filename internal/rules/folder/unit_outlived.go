@@ -79,6 +79,27 @@ func (t *Tree) deletedAs(u *unitDir) *unitDir {
 	return nil
 }
 
+// mayGoAsDeleted reports whether u is an unchanged copy of a state that has been deleted in another directory. A device
+// that shows that deletion drops u, so nothing may be dropped for u's sake. It pauses for a Job.
+func (w View) mayGoAsDeleted(u *unitDir) bool {
+	return u.tip.Size > 0 && slices.ContainsFunc(slices.Clone(w.t.units.all), func(other *unitDir) bool {
+		if other == u || other.family() != u.family() {
+			return false
+		}
+		w.pause()
+		for _, p := range other.parked {
+			if p.leadsToState() && p.stamp.Line.Names(u.tip.Line) && w.t.sealOf(p).Deleted {
+				return true
+			}
+		}
+		deletes := func(note *Version) bool {
+			s, ok := note.stampIn(other)
+			return ok && note.seal(&s).Deleted && s.Line.Names(u.tip.Line)
+		}
+		return other.seal.Deleted && other.tip.Line.Names(u.tip.Line) || slices.ContainsFunc(w.t.everyVersionOf(object{id: other.top.id}, nil), deletes)
+	})
+}
+
 // hasOutlivedDeletion reports whether d, or a directory above it, has been moved and deleted apart.
 func (t *Tree) hasOutlivedDeletion(d *dir) bool {
 	for depth := 0; d != nil && d != t.root && depth < MaxDepth; d, depth = d.parent, depth+1 {
