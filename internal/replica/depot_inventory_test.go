@@ -600,3 +600,22 @@ func TestARescueTakesNoRenameForAnUnkeptSave(t *testing.T) {
 		t.Errorf("of %d files it has taken %+v", want, taken)
 	}
 }
+
+func TestARescueGetsADepositWhoseRecipientsAreAllLost(t *testing.T) {
+	for _, days := range []int{0, 6, 8} {
+		t.Run(fmt.Sprint(days), func(t *testing.T) {
+			w, n := newGuarded(t, "laptop", "desktop")
+			laptop, film := n[0], random(500_000)
+			w.depot.SetInventories(100_000)
+			w.work(laptop, func() { laptop.put("film", film) })
+			w.lose(n...)
+			m, _ := w.rescue()
+			w.pass(days)
+			if w.work(m); days < 7 {
+				m.wantFile("film", film)
+			} else {
+				m.wantAbsent("film", fs.ErrNotExist)
+			}
+		})
+	}
+}
