@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/test/proctest"
 	"lockbox/test/trace"
 )
 
@@ -96,7 +97,14 @@ func (r *run) stopWork(m *machine) {
 func (r *run) stopLoad() {
 	if r.load != nil {
 		close(r.load.stop)
+		all := slices.Clone(r.all)
+		hung := time.AfterFunc(2*proctest.Patience, func() { // Their calls then fail, with no cause on record.
+			for _, m := range all {
+				m.abortMount()
+			}
+		})
 		r.load.clients.Wait()
+		hung.Stop()
 		r.load = nil
 	}
 }

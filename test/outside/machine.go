@@ -109,6 +109,13 @@ func (m *machine) unmount() {
 	}
 }
 
+// abortMount frees the clients whose calls are never answered, as nothing else does.
+func (m *machine) abortMount() {
+	if m.mount != "" {
+		_ = exec.Command("umount", "--force", "--no-canonicalize", m.mount).Run() // It may not be mounted.
+	}
+}
+
 // An answer is what came back, by any route.
 type answer struct {
 	outcome trace.Outcome

@@ -7,9 +7,9 @@ package outside
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -171,8 +171,8 @@ func (r *run) found() {
 func (r *run) finish() {
 	for _, m := range append(r.all, r.hubs...) {
 		m.Unfreeze()
-		if r.t.Failed() && m.mount != "" { // Nothing else frees a client whose call is never answered.
-			_ = exec.Command("umount", "--force", "--no-canonicalize", m.mount).Run() // It may not be mounted.
+		if r.t.Failed() {
+			m.abortMount()
 		}
 	}
 	r.stopLoad()
@@ -182,6 +182,10 @@ func (r *run) finish() {
 	for _, m := range append(r.all, r.hubs...) {
 		if r.Logs != "" {
 			r.keepClues(m)
+		}
+		if log := m.Log(); strings.Contains(log, "panic") { // A server that recovers from one goes on running.
+			said := trace.Call{Span: r.since(0), Node: m.Name, Detail: fmt.Sprintf("%.1000s", log[strings.Index(log, "panic"):])}
+			r.trace.Crashes = append(r.trace.Crashes, said)
 		}
 		m.unmount()
 	}
