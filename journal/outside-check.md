@@ -2,7 +2,7 @@
 
 The lab and the simulator were written with the product, and hook into it. They could share its blind spots. So a third
 check was written from the promises and the manual alone, before reading the product's code. It runs the shipped program,
-and its judge (`test/judge`) imports only the record's types. [docs/outside.md](../docs/outside.md) says how
+and its judge (`test/judge`) imports only the record's types. [The manual](../docs/testing.md#the-outside-check) says how
 to run it.
 
 The judge has since been [merged with the lab's](one-judge.md), and its tests and the names of its checks have changed.
@@ -756,3 +756,7 @@ No run checked these:
 - personal hubs, proxies, discovery on a LAN, metered links and limits on speed;
 - offline allowances, the recovery key, the thinning of history and `restore --at`;
 - wrong clocks, a member that lies, upgrades from before 0.3.0, and scale.
+
+## Release 0.4.0
+
+The load now has large files, a tight quota, a spare that stays off, a rescue and devices of 0.3.1.
