@@ -2,7 +2,7 @@
 
 ## The problem
 
-The manual had 105,000 words at 0.3.1, and 144,000 once rescue, the depot at size and real laptops were in it. The changelog had 24,000. Each fix had added a sentence where its case belonged, and none had taken one away. The goal was 70,000.
+The manual had 105,000 words at 0.3.1, and 118,000 once rescue, the depot at size and real laptops were in it. The changelog had 24,000. Each fix had added a sentence where its case belonged, and none had taken one away. The goal was 70,000.
 
 ## What was cut
 
