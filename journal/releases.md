@@ -55,7 +55,7 @@ These need this release on the hub. Parts need it on both devices too.
 
 - What a program has written through a mapping is sent before a sleep. An empty new file that has been closed outlasts a kill. A directory keeps a time that was set while a new file in it was open.
 - A second local copy that is new to the device no longer replaces the first one's edit, if a command has read the path. An export's ignored files stay ignored if `put` or `cp` brings back any part of it.
-- An undo no longer sets your later work aside for a thief's changes that cancelled out, and its list agrees more often with what it does. A unit's copy that is edited to equal the unit goes. A deleted unit that comes back shows all at once.
+- An undo no longer sets your later work aside for a thief's changes that cancelled out, and its list agrees more often with what it does. A unit's copy that is edited to equal the unit goes. A deleted unit that comes back shows all at once. One that was trashed and put back, while another device changed it, keeps both sides.
 - A metered device that opens a file and gets its earlier version asks the depot for the new one. A lone device that dies as it admits another no longer leaves the newcomer waiting.
 
 ### What you are told

@@ -15,6 +15,6 @@
 - For a part of an export no fix can exist. Two runs give the mount the same calls, names and bytes: one brings `d/own.env` from an export, and the other from a directory where nothing ignores it. The second must sync. The only mark that would travel is in the name, and an export that renames `.env` restores no project. An extended attribute is dropped by both programs by default.
 - For a whole export one can: the list arrives too, and young files could wait for it as they do for rules. But it is itself ignored, and rules come only from synced files. That is not built, and [stays open](../../test/known/testdata/export-brought-back-sends-ignored-files.py).
 
-No second reader has checked the first point.
+A model that did not write the first point has read it, and agrees.
 
 **Test.** `TestAnExportThatIsBroughtBackSendsNothingThatWasIgnored`.

@@ -1,6 +1,6 @@
 # A refill keeps a file that a checkpoint has removed
 
-**Cannot be fixed from what is stored.** Found by the simulator (8600004891).
+**Cannot be fixed from what is stored.** Found by the simulator (8600004891). A model that did not write the proof has read it, and agrees.
 
 **Symptom.** M moves a directory while it is apart. T deletes a file in it, and D later deletes the directory. When they meet, the move outlives the deletion, and the file is back in the moved directory.
 It has the bytes that M had when it moved it. Nothing is lost or replaced.
