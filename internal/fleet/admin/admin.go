@@ -50,8 +50,8 @@ type base struct {
 }
 
 // Init makes an organisation's root key, its hubs' keys and a first admin, who
-// has the organisation's name. Its users can be rescued. Any sites are those of the hubs, in order.
-func Init(cfg Config, name string, hubAddrs []string, sites ...string) (*Admin, error) {
+// has the organisation's name. Its users can be rescued.
+func Init(cfg Config, name string, hubAddrs []string) (*Admin, error) {
 	if len(hubAddrs) == 0 {
 		return nil, errors.New("an organisation needs at least one hub")
 	}
@@ -62,13 +62,10 @@ func Init(cfg Config, name string, hubAddrs []string, sites ...string) (*Admin, 
 	}
 	k.Cert, k.Certified = cert.Marshal(), [][]byte{cert.Marshal()}
 	draft := org.HubList{Org: name, Serial: 1}
-	for i, addr := range hubAddrs {
+	for _, addr := range hubAddrs {
 		key := org.NewKey()
 		if err := addHub(&draft, addr, key); err != nil {
 			return nil, err
-		}
-		if i < len(sites) {
-			draft.Hubs[i].Site = sites[i]
 		}
 		k.Hubs = append(k.Hubs, key)
 	}

@@ -48,12 +48,3 @@ func TestAChangeOfHubsTakesFewRoundTrips(t *testing.T) {
 		}
 	})
 }
-
-func TestAnOrganisationCanBeginWithItsSites(t *testing.T) {
-	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
-		hubs := o.Keep(admin.Init(o.Config(t.TempDir()), "Other", []string{"a:7400", "b:7400"}, "eu", "us")).Hubs().Hubs
-		if hubs[0].Site != "eu" || hubs[1].Site != "us" {
-			t.Errorf("%+v", hubs)
-		}
-	})
-}
