@@ -19,6 +19,9 @@ A range is of three runs, which for a deposit, an eviction and bulk were taken i
 | Requests to a bucket for a large file | 11 for each MB | 1 for each 4 MB, and 1 for the parcel | 1 for each 4 MB | | `TestALargeFileIsReadFromTheStoreInRuns` |
 | A scrub of the bucket | At each start, and up to daily | Weekly | Weekly | | `TestTheStoreIsScrubbedOnceAWeekHoweverOftenTheHubStarts` |
 | An awake device in the lab, with 7 saves a second among 1,400 | 0.36 ms a second | 0.30, and 0.23 to 0.26 on another machine | 0.15 | Not worked out | `BenchmarkStall` |
+| A sleeping device in the lab | Timers and dials run on | It begins no dial, and its other timers run on | Nothing | Nothing | No benchmark |
+| Copies of large content | 3 | 3 | 2 | 2 whole ones | [Not built](#not-built) |
+| A hub that has lost its home, but not its bucket | Copies everything again | The same | Small files in ten minutes | Reading its books | [Not built](#not-built) |
 
 The cold book's "0.3.1" has today's ranking in it, and so has the eviction's.
 
@@ -116,6 +119,10 @@ A trunk adds a copy at each end. So 0.6 GB/s needs the first keeper to send one 
 ## Not built
 
 - **Two copies of large content.** An offer is the place to say "level without these chunks". The keeper that lacks them must then fetch through, and `Level` must not count it as a copy for `LastCopies`.
+  Until then large content takes one and a half times the disk that it need, and twice the traffic between sites.
 - **A hub that has lost its home, but not its bucket.** Books without their slips would have to go to the bucket. The slips would come from a visit that asks for no bytes.
+  Until then a refill takes as long as the link needs for the whole depot. By arithmetic, the 25 TB of one of [24 hubs](../docs/hubs.md#how-many) take 56 hours at 1 Gbit/s. The other two keepers serve meanwhile.
+- **Stopping a sleeper's timers in the lab.** Go cannot pause some goroutines' timers, so each of the product's would have to go through a clock that the lab gives it. What they cost has not been measured apart.
+  Nor has an awake device's limit been worked out. In a tenth's profile, 16% of the devices' time is the scheduler and 7% `Replica.Status`, so the goal needs fewer wakings more than cheaper ones.
 - **Gathering the register's files.** Each has one time at which its notices were first heard, and other processes read the directory with no lock. So it needs a new kind of file, and readers that list again when one has gone.
 - **Scrubbing by pack.** Only the books have the checksums, so small saves are still read one at a time.

@@ -162,16 +162,116 @@ It was played at 12c25189, with those three changes, on another machine of the s
 
 Two syncs in place of six were to take about 30 s off the minute. They took nothing off that can be seen here, so that was at most a part of the cause. In settling no core is idle, so a device also waits for a processor.
 The 713 misses came 310 to 330 s into the load, and 272 of them because the reader had no hub. The host took more, the collector ran more often and the build had changed, and one run cannot tell those apart.
-Setup was 38% idle, against 2%, which is not traced. The next step is to trace one device of circle 5 through its start, before anything else is changed.
+Setup was 38% idle, against 2%. That was probably [a slow change of hubs](bugs/a-change-of-hubs-takes-a-minute.md), which was found later.
 
 ### The third run
 
 A dormant device waited for twelve syncs in turn before it held an eviction, and a slow disk got snapshots without a break. Both are [changed](bugs/a-slow-disk-delays-an-eviction.md).
 Does a tenth now pass on one machine, and if not, how long is each sync of such a device? Only a machine of its own has the one disk that 38,000 devices share, so that is what this asks for.
 
-It passed all six checks.
+**It passed all six checks.** It is one run, with the second run's command but Go's usual collector, on the code of d774bfb9 before that was rebased, and with a line of log for each sync of one circle in a hundred.
+The hubs' homes were again in memory. Neither the check nor the lab's pace was changed.
+
+| Phase | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| Setup | 38,027 | About 80 s: an estimated ten syncs each, at this disk's 4,900 a second | | | | 753 s |
+| Save to deposited | 88,677 | 31 ms for half, 96 ms for 99%: a round trip, the bytes and a sync | 62 ms | 430 ms | 12.8 s | 23.9 s |
+| Save to synced, with a member in reach | 32,634 | 55 ms; 209 ms | 72 ms | 385 ms | 14.8 s | 24.0 s |
+| Sitting down, to the file being there | 23,017 | About 0.1 s, estimated | 0.34 s | 1.2 s | 2.9 s | 15 over 10 s |
+| A killed hub's device has another | 1,746 | About 0.3 s, estimated | 0.90 s | 1.1 s | 1.4 s | 1.8 s |
+| Eviction to seen, by members in reach | 1,002 | The same | none in reach | 0.44 s | **2.4 s** | 3.8 s |
+| Eviction to seen, from a member's return | 1,002 | The same | 9.2 s | 38 s | 44 s | 49 s |
+| Eviction to rewrapped, likewise | 1,002 | The same | 18 s | 55 s | 64 s | 70 s |
+| A dormant device has had its turn to start, after the load | 21,989 | About 30 s: an estimated five syncs for each of them and of 5,833 sleepers | 276 s | 410 s | 433 s | 440 s |
+| A device's final state is read, after the load | 38,027 | Not counted | 429 s | 474 s | 480 s | 480 s |
+
+94.10% of saves were there, of a possible 94.15%, which meets the goal of 0.2 points. Rewraps are inside their ten minutes. **The goal of 2 s for seeing an eviction is missed:** narrowly by members in reach, and far by those that return.
+
+| Percent of the 32 cores | Computing | In the kernel | Waiting for the disk | Taken by the host | Idle | Sent, Mbit/s | Syncs a second | A wait for the disk, mean |
+|---|---|---|---|---|---|---|---|---|
+| Setup | 44 | 24 | 25 | 7 | 0 | 333 | 4,900 | 0.4 s |
+| The load | 45 | 18 | 4 | 2 | 30 | 420 | 2,300 | Mostly 1 to 7 ms |
+| The 20 s in which the crashed devices start | 66 | 22 | 9 | 1 | 3 | 643 | 4,900 | 1.7 s |
+| The 48 s after the sleepers wake | 68 | 21 | 11 | 0 | 0 | 737 | 2,200 | 3 to 22 s, in one device's log |
+| Settling, until 90% are read | 57 | 25 | 18 | 0 | 0 | 377 | 2,600 | 0.4 to 9 s |
+
+- **The last to see an eviction were the first wave of dormant devices,** which start while the sleepers are still catching up. They took 28 s at the median and 42 s at worst, and every later wave 12 s at worst. So the check's minute has 11 s to spare.
+  One of them, in circle 5, opened its store in 8 s, had the eviction 4 s later, and spent 18 s on the two syncs of its log. Those make new files. Its syncs of files that had not changed took 0.7 s.
+- **The slowest saves were of devices that crashed.** A synced save's p99 was 23 s and 15 s in the two periods of 10 s in which they started, and at most 1.1 s in 39 of the 48.
+- **Devices queue for the disk inside the kernel.** It was only 60% busy. In one look during setup, 1,900 of 2,600 blocked threads were held by Linux's throttling of writes, which was left as it came. The file system has no journal, so each sync writes its own inode and flushes.
+- **Snapshots are still 42% of the syncs after the load,** in the 378 devices that were logged: two for each device, and one more as it stops. In the small run, where every sync is slow from the start, those before a stop fell from 343 to 66.
+  Here a sleeper's last snapshot had been quick, and so was most of a start. The files of contacts and events are another 21%, and starts 16%. Those are what stands between settling and its limit, which it misses fifteenfold.
+- **Memory is nearly out.** 1.6 GiB was left two minutes into settling, and one hub then said that its disk did not answer.
+
+One pass after two failures, on three machines, does not show how much each change gave.
 
 ## The whole fleet
 
 Do hubs hold the whole load across regions, and does it settle? The tenth took 37,000 CPU seconds, with 20 cores busy in its load, so the whole needs at least 200, and no one machine has them.
-This asks for 42 machines of 6 cores. Each has a hub, since the tenth's eight had 62,000 files open, and a process may have 20,000.
+This asks for 42 machines of 6 cores. Each has a hub, since the tenth's eight had up to 10,200 files open each, and a process there may have 20,000.
+
+**It was stopped half way through its setup, so the question is still open.** No load was played and nothing was judged. It ran at 324d3f58 on 254 cores, with the workload's regions given 18, 15 and 9 hubs.
+Rescues were off: they fit the disks, but cost 23% more CPU in a small run, and the time allowed was 39 minutes.
+
+    lockbox-lab run three-regions.json --per-process 1300 --hub-cores 4 --tidy --no-rescues --hosts ... --shard N
+
+| Phase | Count | Limit | Half | 90% | Last |
+|---|---|---|---|---|---|
+| A device has joined its circle | 380,233 | 570 s for all: ten times the tenth's CPU, over 254 cores | About 590 s | Not reached | Stopped at 628 s, with 198,718 |
+| The load; settling | | 480 s; 460 s, counted likewise | Not reached | | |
+
+Devices joined at 668 a second in the second minute, 263 in the fifth and 192 in the tenth. At that last rate the load would have ended under four minutes before the time did, with settling still to come.
+
+| Percent of the cores | Computing | In the kernel | Waiting for the disk | Taken by the host | Idle | Sent, Mbit/s in all | Written, MB/s in all |
+|---|---|---|---|---|---|---|---|
+| Setup | 44 | 39 | 1 | 9 | 7 | 3,150 | 840 |
+
+**The machines were busy, all alike:** 84 to 94%. At the stop the devices had 115 cores, the hubs 36, and the tunnels between machines 51. The host took 22, and the kernel's own threads 12. No hub logged an error, and the fullest had 12,871 files open.
+
+The slowing fits the cost of devices that are already set up. All but the dormant run until the load, which would be 160,000 at the end, and each of their heartbeats crosses a tunnel. That was not profiled.
+It would also have met the lab's fault that is described below.
+**The wrong guess** was that setup costs as much for each device on many machines as on one, as it had on 14 with far more cores to a device.
+
+## A tenth with rescues
+
+Every run so far had rescues off, and a new organisation has them on. Does a tenth pass with standbys and inventories? Their data does not fit the one machine, so this asks for eight of 8 cores, each with a hub.
+
+It is one run at eb6ef7cb, with the hubs' homes on their machines' disks, and the hubs ahead of the devices for a processor. By the count of pieces in two sites, every circle had a standby.
+
+    lockbox-lab run test/workloads/three-regions.json --scale 0.1 --per-process 1000 --hub-cores 4 --tidy --hosts ... --shard N
+
+**It passed all six checks, but its evictions were not the workload's.** 964 of the 1,002 were refused at first, and made up to six minutes late, so few fell in the cut. The report did not say so: it gave itself away by having 98.9% of saves there, where the plan allows 94.2%.
+
+That was the lab's fault. To spare a change of hubs for each site, 324d3f58 put the sites in the first hub list, which no command can do. An admin counts the loss of a whole site as one loss only after a change of hubs.
+So once Europe's three hubs were emptied, it took no device's name until the other members had been heard from. A small run had 258 such refusals with rescues off, 259 with them on, and none with that commit taken back, as it now is.
+
+| Phase | Count | Limit | Half | 90% | 99% | Last |
+|---|---|---|---|---|---|---|
+| Setup | 38,027 | Not counted | | | | 263 s |
+| Save to deposited | 88,690 | 31 ms for half, 96 ms for 99%, as above | 61 ms | 184 ms | 2.5 s | 15.4 s |
+| Save to synced, with a member in reach | 32,634 | 55 ms; 209 ms | 68 ms | 169 ms | 3.0 s | 15.1 s |
+| Sitting down, to the file being there | 23,017 | About 0.1 s, estimated | 0.33 s | 1.2 s | 3.7 s | 12 over 10 s |
+| A killed hub's device has another | 1,804 | About 0.3 s, estimated | 0.65 s | 0.75 s | 0.92 s | 1.0 s |
+| A late eviction to seen, by members in reach | 1,002 | The same | 0.65 s | 2.1 s | **6.9 s** | 15 s |
+| The same to rewrapped, from a member's return | 1,002 | The same | 2.0 s | 5.5 s | 14 s | 20 s |
+| A dormant device has had its turn to start | 21,989 | About 10 s: 21 ms of CPU for each return, over 64 cores | 106 s | 160 s | 176 s | 182 s |
+| A device's final state is read, after the load | 38,027 | Not counted | 168 s | 198 s | 202 s | 205 s |
+
+| Percent of the 64 cores | Computing | In the kernel, with the network | Waiting for the disk | Taken by the host | Idle | Sent, Mbit/s in all | Written, MB/s in all |
+|---|---|---|---|---|---|---|---|
+| Setup | 39 | 33 | 4 | 5 | 19 | 1,200 | 307 |
+| The load | 24 | 20 | 2 | 6 | 49 | 700 | 126 |
+| Settling, until 90% are read | 43 | 31 | 3 | 3 | 21 | 850 | 176 |
+
+- **With eight disks the machines compute, and hardly wait for a disk.** None was a straggler: each read its last device 198 to 205 s after the load.
+- **The slowest saves were again at the crash,** with a p99 of 12.7 s in its first 10 s. In 42 of the 48 periods it was at most 1.1 s. The slowest evictions were not traced. 437 of them were made in the 20 s after the sleepers woke.
+- **The hubs ended with 27 GB,** against 7 GB with rescues off, and the largest took 3.7 GiB of memory, against 1.8.
+
+## What stands in the way
+
+| Goal | State | Next |
+|---|---|---|
+| A tenth passes on one machine | Met once, with rescues off and the hubs' homes in memory | |
+| The same with rescues on | Passed on eight machines, with late evictions | Play it again. Have the report count refused steps. |
+| The whole fleet passes on 250 cores | **Not met.** The tenth above kept 33 cores busy in its load and 51 in settling, tunnels included. | About 500 cores for half an hour, or a setup that stops each device until the load. |
+| Evictions seen within 2 s at p99 | **Missed:** 2.4 s in reach, and 44 s in a mass return to one disk | Fewer new files after a waking: snapshots, contacts and events are 63% of the syncs. |
