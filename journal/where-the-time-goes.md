@@ -273,5 +273,5 @@ So once Europe's three hubs were emptied, it took no device's name until the oth
 |---|---|---|
 | A tenth passes on one machine | Met once, with rescues off and the hubs' homes in memory | |
 | The same with rescues on | Passed on eight machines, with late evictions | Play it again. Have the report count refused steps. |
-| The whole fleet passes on 250 cores | **Not met.** The tenth above kept 33 cores busy in its load and 51 in settling, tunnels included. | About 500 cores for half an hour, or a setup that stops each device until the load. |
+| The whole fleet passes on 250 cores | **Not met.** The tenth above took 32 cores in its load and 49 in settling, with the tunnels and the host. | About 500 cores for half an hour, or a setup that stops each device until the load. |
 | Evictions seen within 2 s at p99 | **Missed:** 2.4 s in reach, and 44 s in a mass return to one disk | Fewer new files after a waking: snapshots, contacts and events are 63% of the syncs. |
