@@ -346,7 +346,7 @@ func (s *DepotSession) sealStock(w *stockWork, batch *stockBatch) {
 	last := !w.unjudged && len(w.queue) == 0 && w.batch == batch
 	l.Complete = l.End && !w.Complete && (s.sound == nil || last)
 	// So too the inventories that it has fetched from stay until this lists what it keeps of them.
-	l.Time, l.Fetching = r.cfg.Now().UnixNano(), len(r.stillDue()) > 0 || (w.Fetching || w.Parcels == 0 && len(r.record.Taken.Headers) > 0) && !last
+	l.Time, l.Fetching = r.cfg.Now().UnixNano(), len(r.stillDue()) > 0 || (w.Fetching || w.Parcels == 0 && len(r.record.Taken.Headers) > 0) && (!last || r.hasUnjudged(w))
 	if batch != nil {
 		l.Kept, l.Bytes, contents.Chunks = batch.kept, batch.cost, batch.chunks
 	} else if contents.Body == nil && len(l.Firm) == 0 && !l.Complete && l.Fetching == w.Fetching && (!l.End || !w.Open) {

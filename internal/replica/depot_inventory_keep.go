@@ -16,6 +16,9 @@ import (
 // This file gives an inventory the content that package inventory chooses. The depot is asked about each chunk,
 // since another parcel or another member's inventory has most.
 
+// maxStockRetries is how often a batch is tried again. Each ordinary parcel that goes meanwhile can take some of its chunks.
+const maxStockRetries = 8
+
 // keeping is a series' part in that.
 type keeping struct {
 	queue []inventory.Item
@@ -32,8 +35,8 @@ type stockBatch struct {
 	items []inventory.Item
 	kept  causal.Set
 	cost  int64
-	// retried says that the depot has once let go of chunks that it said it had.
-	retried bool
+	// retries counts the times that the depot has let go of chunks that it said it had.
+	retries int
 }
 
 func (r *Replica) policy(w *stockWork) inventory.Policy {
@@ -97,6 +100,12 @@ func (s *DepotSession) judgeContent(w *stockWork) {
 		w.tried.AddAll(it.Dots)
 	}
 	w.queue = append(items, w.queue...)
+}
+
+// hasUnjudged reports whether some content from inventories has come since a series' files were last looked at.
+func (r *Replica) hasUnjudged(w *stockWork) bool {
+	here := r.record.Taken.Headers.Intersect(r.archive.tree.Files).Intersect(r.book.Content.Union(r.committer.undurable()))
+	return len(here.Minus(r.unsendable()).Minus(w.Judged).Minus(w.Kept).Minus(w.tried)) > 0
 }
 
 // unitItem returns what a series lacks of a unit, and whether all of that is here. It lets go of the lock meanwhile.
@@ -225,11 +234,11 @@ func (s *DepotSession) advanceBatch(w *stockWork) bool {
 	return true
 }
 
-// batchRefused passes over a batch until the next session, unless it is worth one more try. It lets go of the lock meanwhile.
+// batchRefused passes over a batch until the next session, unless it is worth another try. It lets go of the lock meanwhile.
 func (s *DepotSession) batchRefused(w *stockWork, missing bool) {
 	b := w.batch
-	if missing && !b.retried {
-		b.retried, b.unasked = true, b.chunks
+	if missing && b.retries < maxStockRetries {
+		b.retries, b.unasked = b.retries+1, b.chunks
 		return
 	}
 	w.batch = nil

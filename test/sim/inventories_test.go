@@ -37,3 +37,11 @@ func TestMembersFillAMachineWhoseStandbyGoesAsItTakes(t *testing.T) {
 func TestAMachineGivesUpALostFileThoughItsLastFetchWasUncommitted(t *testing.T) {
 	sweep(t, Sweep{Scene: "mishap-three", First: 9200004107, Seeds: 1})
 }
+
+func TestAMachineIsFetchingUntilItsInventoryKeepsTheLastFile(t *testing.T) {
+	sweep(t, Sweep{Scene: "mishap-three", First: 9200008992, Seeds: 1})
+}
+
+func TestAnInventoryKeepsAFileWhoseChunksGoTwice(t *testing.T) {
+	sweep(t, Sweep{Scene: "stocked", First: 9200008943, Seeds: 1})
+}
