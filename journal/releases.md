@@ -72,6 +72,7 @@ These need this release on the hub. Parts need it on both devices too.
 
 - **Two hubs' depots use four connections, not hundreds,** and a small save is at the other sites in half a round trip and a sync.
 - **An overloaded hub serves evictions first,** in a tenth of the time, and keeps its devices. Small saves there take half as long again. Devices that are short of CPU hold back new connections, and so recover.
+- A device starts with about half as many waits for its disk, so it holds an eviction sooner. On a slow disk it rests between snapshots of its index.
 - A hub reads a large file from its bucket with one request for each 4 MB, and scrubs the bucket weekly. One bad reply fails no read. It may use 256 MiB more memory during uploads.
 - A hub that holds deposits never denies having a depot, and refuses new ones during `hubs remove`. It takes what the circle's other hubs hold though the size has since been lowered, within 10 GB.
 - After the hubs have lost their disks, devices that are lost together can be evicted by name from one list.
