@@ -10,7 +10,7 @@ func retiring() []Mutation {
 	return []Mutation{
 		{"hide-before-content", sim.Honest, "lets a save take effect as soon as its header comes", []Edit{
 			{facts, "x.Firm || r.book.Synced(d)", "true"}}},
-		{"firm-on-one-copy", sim.Honest, "marks a save as synced when one member has it", []Edit{
+		{"firm-on-one-copy", sim.Durable, "marks a save as synced when one member has it", []Edit{
 			{"replica/marks.go", "dots.Minus(r.book.Thin(dots))", "dots"}}},
 		{"unordered", sim.Honest, "shows a program's changes as they come", []Edit{
 			{facts, "f.Needs = v.Needs; ", ""}}},
