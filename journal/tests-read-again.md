@@ -94,7 +94,7 @@ A refill follows from the move, so the mover now leaves any restore that does no
 
 ## The third reading
 
-Another model, which had written none of it, read each commit from f84d5f40 to 918649d2 that removes or alters a line of a test or a check. It did not read the new test files, and what [the depot's readers](depot-read-again.md#changed-tests) have ruled on is left out here.
+Another model, which had written none of it, read each commit from f84d5f40 to 9a8a31d5 that removes or alters a line of a test or a check. It did not read the new test files, and what [the depot's readers](depot-read-again.md#changed-tests) have ruled on is left out here.
 A ruling is by reading, unless it gives a count of runs.
 
 ### Weaker
@@ -102,7 +102,7 @@ A ruling is by reading, unless it gives a count of runs.
 | Test or check | What changed | Ruling |
 |---|---|---|
 | locking: `TestKeysAreErasedBeforeTheHubsHaveAnswered` | It asked for the state, in place of searching the process's memory for keys (0f46ac81). Not listed, and no reason given. | **Tightened.** It does both. It passed 34 runs of 34: 20 on two busy cores, and 4 with the race detector. |
-| device: `TestNotesArePassedOnAheadOfFilms` | It took the best of twelve tries (7ad6b933). | **Rejected:** that reruns a test until it passes. The commit that brings back the urgent lane restores it byte for byte, with the scheduler's five tests. So it passed 20 runs of 20, as did `TestSavePassesTheCopiesOfAnEarlierOne`. |
+| device: `TestNotesArePassedOnAheadOfFilms` | It took the best of twelve tries (7ad6b933). | **Rejected:** that reruns a test until it passes. c1861094 restores it byte for byte, with the scheduler's five tests. So it passed 20 runs of 20, as did `TestSavePassesTheCopiesOfAnEarlierOne`. |
 | hub: `TestASilentStandbyHoldsUpNoMove` | It allows 4 s, not 2 (91d74e6c). Not listed. | Looser in time, and no data is at stake. It cannot go back: 47 runs of 60 fail at 2 s, and none at 4. The last keeper's own wait is 2 s, so the first limit was wrong. |
 | rescue: `TestAKeeperOf031IsGivenNoPieceUntilItIsUpgraded` | It accepts a rescue that gives no folder. | It never checked a file, so it is as strict. But it now passes over a real limit: one keeper of 0.3.1 can keep the folder from a rescue that the other two could serve. The machine says so, and keeps its standby. The manual lists it. |
 | sim: `checkSlipsErased` | It passes over a standby's slips, even an evicted one's. | Follows from the rule that an inventory outlasts its standby, which `TestAnInventoryOutlastsItsStandbyByAMonth` bounds. **The promise "Rewrapped" had no such exception,** and has it now. |
@@ -125,7 +125,6 @@ A ruling is by reading, unless it gives a count of runs.
 | e2e: `TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved` | It reads between its last puts. | Follows from the rule, which keeps more. A new test has the puts with no reading. |
 | depot: `TestNoReaderGetsPartOfAFileThatDoesNotFitTheDepot`; three tests with `WithoutStandbys` | A small or no standby. | The same states are reached. Two have a device of 0.3.1, and one is about a last device. |
 | foldersim: `robbed.approve` | A listed name covers the copy of that copy. | It is about the list's names. Contents are judged as before. |
-| Mutation `retire-when-here` | Its line has changed. | It makes the same break. |
 | Script `recover-cannot-apply…` | The note is named after the large file, and rescues are off. | Other notes now pass that file, so this is what is left of the limit. The verdict is the same. |
 | Scripts `export-brought-back…`, `undo-lists-a-side…` | `tar` in place of `cp` and `put`; another seed. | Each shows what is left of its bug, and the fixed part has a Go test. |
 | The lab | A reused setup, hollow reserves, sites from the start, a model of TCP, reasons for absences, and `--no-rescues`. | No rule of the judge changes, and the same saves are counted. A fleet run shows nothing of a full disk's reserve, and with that flag nothing of standbys. |
@@ -135,9 +134,35 @@ A ruling is by reading, unless it gives a count of runs.
 | outside: `verify`, `awaitUndo`, `rescue` | One notice is allowed once two devices are lost. An undo is repeated where `status` asks. A rescued machine reads more. | The second `verify` must pass, and the judge still rules on each loss. An undo that asked needlessly would now pass. |
 | The standby's model | New steps, and so new seeds for its mutants. | Each rule must still be shown to be needed. |
 
+### The mutants
+
+`retire-when-here` had been changed to follow its line, and by reading made the same break. That ruling was wrong to stop there: when it was run, the simulator missed it. CI checks only that each mutation still applies.
+So all 45 were run at eb6ef7cb. 38 were caught within 300 seeds, and three more by seeds 801, 828 and 1008. The other four are mended, and now caught by seed 7 at the latest.
+
+| Mutant | Why it was missed | Now |
+|---|---|---|
+| `retire-when-here`, `hidden-is-history` | History's floor kept the version as well. On 0.3.1 seed 2 catches the first. | They take the floor away too. With only that gone, their scene passes 1,000 seeds. |
+| `log-not-synced` | The log has been written by `WriteCopies` since 1cd5c290, and it broke only `WriteFile`. It was tried on 300 seeds. | It breaks both. |
+| `firm-on-one-copy` | A newer check of each mark fails first, under another name than the mutant asked for. | It asks for `durable`. |
+
+The unbroken product passed 3,000 seeds just before. No fault of the product showed.
+
+### The outside check's excuses
+
+| Change | Ruling |
+|---|---|
+| `mayGiveWay` | Stands, and is wider than the rule: a third member need only have been able to collect. It excuses a stale read in a tight round, and the audit still wants the file. |
+| `inheritance`, with no member left | Stands. It passes over only what is not kept. Nothing here checks that the user is told of that file, which a test of `e2e/rescue` does. |
+| `spared`, on a cache | Stands. It covers any save through that mount, and not only one by rename. The version must stay a copy, so nothing is lost. |
+| `recoverWork` accepts a recovery of all that is whole | Stands. The judge counts it as a recovery, and so wants every deposited save. |
+| `sealable`; `unlock` after a share is remade; a longer wait for a rescued machine | They follow the manual. A home that was restored before the policy is no longer seized. |
+| `mustFit` after a rescue | **Looser:** it is left out if `status` calls a tight depot full. A small save may then stay undeposited, and the device says so. |
+| A panic in a log fails the run | Stricter. |
+| Two tests of a rescue's count of files went with the change that they were for (eb6ef7cb) | Stands. The count that varied is not explained. |
+
 ### Two commits, read as code
 
 Neither has a fault that reading shows.
 
 - **A lone device records its company before a join** (363ce79c). A crash between the two leaves a record that the next start corrects from the log, before it asks whether the home is a copy. Its test fails without it, and passed 20 runs with it.
-- **A large save's start is passed on as bulk.** It moves all chunks at the end of the urgent queue, so it can take those of a small save that arrives among them. That save's header then goes ahead, and the member asks for the chunks: a delay, and no loss.
+- **A large save's start is passed on as bulk** (c1861094). It moves all chunks at the end of the urgent queue, so it can take those of a small save that arrives among them. That save's header then goes ahead, and the member asks for the chunks: a delay, and no loss.
