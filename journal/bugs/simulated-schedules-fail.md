@@ -24,6 +24,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 8300000131, of a later sweep | A save shows ahead of an earlier one | [Fixed](torn-envelope-revived-by-a-later-mark.md). |
 | 8600018557, at 1b88e08b | `sync` says that a file has no copy | [Fixed](metered-sync-calls-a-replaced-file-lost.md). |
 | 8600003627, 8600004891, at 049d5407 | A deleted or replaced version is back in a moved directory | **Open.** The mover refilled the directory as it had it. In the first it keeps no history, and in the second a checkpoint had forgotten the edit and the deletion, so by the traces it cannot tell that the file was deleted by itself. Nothing is lost, and [no rule can tell](refill-keeps-a-file-that-a-checkpoint-removed.md). |
+| 9300020149, `half-told-hard`, at dccc5580 | The same | **Open,** and by the trace the check's. One device deletes a file, and its directory 0.7 s later, while another moves that, so the file is meant to return. The mover puts back the deleter's last edit, which had yet to show there. `whyRefilled` allows only the version that the mover showed. |
 | 9300001311, at 0b33c947 | The same | The check. One device moved a name under which three directories had merged, while another deleted two of them, and rightly refilled both. The record had only the id of the third. `deletesMoved` now also accepts a deletion and a move that replace the same version. It has a doctored record. |
 | 8600106373, at 4e5fa3fb | The same | [Fixed](refill-takes-an-editor-for-a-tidier.md). A subdirectory passed for a save that may have had the file's bytes. |
 | 8600053269, `half-told-hard`, at 889d94c1 | The same | The check. A device deletes `a/c`, and `a` 17 ms later, while another moves `a`. That cannot be told from `rm -r a`, so the deleter refills both, as it is meant to. The mover had never had that version in effect, and had deleted an earlier one. `whyRefilled` now accepts that if the two deletions are one program's, with no change between them, and their author has made the refill. It has four doctored records. |

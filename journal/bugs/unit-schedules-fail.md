@@ -43,6 +43,9 @@ From 15000000, 4 of 10,000 failed at de901cb6. From 16000000, 2 of 4,000 failed 
 | 22004610 and 22004435, the failures in 5,000 from 22000000 | [A unit dropped for a copy that then went](unit-dropped-for-a-copy-that-goes-as-deleted.md), and [an index beside its look](refill-brings-back-an-index-and-its-look.md) |
 | 16107477 | The test's fault: its user went on with names that a hold had kept, and made a plain directory that the oracle took for a unit. |
 
+From 23000000, 2 of 8,300 failed at 918649d2: 23000789, and 23005082, which is the stall below.
+From 24000000, 2 of 10,000 failed with the code of dccc5580: 24002267, which is that stall by its story, and 24004225. All four also fail at 10ed7979, and none reports a lost state, though a schedule stops at its first fault.
+
 ## Open
 
     go test ./test/foldersim -run UnitsWithADepot -args -seeds 1 -shown -seed SEED -without MASK
@@ -53,6 +56,7 @@ Any change to the replica may shift a schedule.
 |---|---|---|
 | 9001622, 11001137, 14003202, 16120862, 16122532 | 16774079, 16775415, 16220119, 16764927, 16777193 | A stall, reported as `parked`. A lost device's half-sent change stays parked while the members only take turns, and is given up once all of them and the depot are in reach at once. With that added at their end, 14003202 and 16122532 pass every check. The other three no longer repeat. The unit shows whole meanwhile, and `recover` has named the change. |
 | 23000789 | 0 | A whole side is named as incomplete, with all its files. A power cut has taken two saves, and two puts later the line has lost the tag that tells their run from the next. So `showsTorn` takes them to be on the way to the state. To ask for the tag would let a side that does lack a file pass for whole. |
+| 24004225 | 0 | No device keeps any history. One copies the other's side of a repository from what is parked, and an earlier look stands in for the index that it no longer has, since a sum covers only that file's name. The other still has its own, later state. |
 | 15005675, 15006695 | 16776950, 13631455 | No device keeps any history, which now takes a full disk or a purge. A repository that is moved, deleted and looked at stays with only its index. |
 
 `TestAnUndoTakesBackASideThatWasPlainWhenItParted` meets a stall like the first if its devices only take turns. The device that saved in the plain directory keeps the other's founding parked until it has
