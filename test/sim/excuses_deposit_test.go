@@ -32,6 +32,19 @@ var depositDoctorings = []doctoring{
 		heir.slow, other.slow = explained, true
 		return holdsIf(r.saved.waitsForASlowHeir(r.saves, r.saved.versions, r.headers))
 	}},
+	{"holds", "the author has not heard that the base is replaced", baseReplaced(func(r *record, _ *save, _ *folder.Version) *device { return r.b })},
+	{"holds", "the author has replaced the base itself", baseReplaced(func(r *record, _ *save, rival *folder.Version) *device {
+		rival.Author = circle.DeviceID{}
+		return r.a
+	})},
+	{"holds", "another version was replaced", baseReplaced(func(r *record, _ *save, rival *folder.Version) *device {
+		rival.Replaces = []causal.Ref{{Dot: causal.Dot{Seq: 98}}}
+		return r.a
+	})},
+	{"holds", "the save was written afresh", baseReplaced(func(r *record, edit *save, _ *folder.Version) *device {
+		edit.text.from = nil
+		return r.a
+	})},
 	{"holds", "the device has had what was edited", func(r *record, explained bool) excuse {
 		edit, _ := r.put("report", r.report)
 		note, _ := r.put("note")
@@ -103,6 +116,8 @@ var depositDoctorings = []doctoring{
 		return r.whyNoBytes(&depots{discarded: other.versions})
 	}},
 	{leftIncomplete, "a whole change was not taken", leftBehind([2]bool{false, true}, [2]bool{false, false})},
+	{leftIncomplete, "the carried bytes have their header", carriedAlone(func(s *stock, dots causal.Set) { s.headers = dots })},
+	{leftIncomplete, "the carried bytes have a bare header", carriedAlone(func(s *stock, dots causal.Set) { s.bare = dots })},
 	{leftIncomplete, "all was taken", leftBehind([2]bool{true, true}, [2]bool{true, true})},
 	{historyUnfit, "the device keeps no cache", func(r *record, explained bool) excuse {
 		if explained {
@@ -215,6 +230,33 @@ func leftBehind(otherwise ...[2]bool) func(*record, bool) excuse {
 			return states[d.Seq-1][0], states[d.Seq-1][1]
 		})
 		return why
+	}
+}
+
+// carriedAlone has a removed device's parcel with the report's bytes, whose header is nowhere.
+func carriedAlone(spoil func(*stock, causal.Set)) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		var all stock
+		if !explained {
+			spoil(&all, r.saved.versions)
+		}
+		why, _ := whyIncomplete(all.headless(r.saved.versions), func(causal.Dot) (taken, whole bool) { return false, false })
+		return why
+	}
+}
+
+// baseReplaced has a deposited edit of the report, which another device deletes. spoil returns the device that hears of that.
+func baseReplaced(spoil func(r *record, edit *save, rival *folder.Version) *device) func(*record, bool) excuse {
+	return func(r *record, explained bool) excuse {
+		edit, e := r.put("report", r.report)
+		edit.edit, edit.deposit, edit.text.from = e.Dot, new(promise), r.saved.text
+		rival := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Author: circle.DeviceID{2}, Strike: true, Replaces: e.Version.Replaces}}
+		hears := r.a
+		if !explained {
+			hears = spoil(r, edit, rival)
+		}
+		r.headers.enter(hears, rival)
+		return holdsIf(edit.awaitsDepot(r.headers))
 	}
 }
 

@@ -93,8 +93,9 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 			left.Add(dot)
 		}
 	}
-	contents := w.contentsLeftBy(id, p.visit.keeper.Parcels()).Intersect(here.inEffect)
-	left.AddAll(contents.Intersect(here.current))
+	carried := w.contentsLeftBy(id, p.visit.keeper.Parcels())
+	contents := carried.Intersect(here.inEffect)
+	left.AddAll(contents.Intersect(here.current).Union(all.headless(carried)))
 	why, whole := whyIncomplete(left.Minus(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
 		if h := w.watch.twin[d]; here.inEffect.Has(d) && h.content.Stored() && p.lacks(h.content) {
 			whole = all.offered.Has(d) && w.checkContent(slices.Concat(all.chunks, all.deposited), h.content) == nil
@@ -113,6 +114,11 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 	} else {
 		w.excuse(why)
 	}
+}
+
+// headless returns those of some versions of which the stock has no header, not even a bare one.
+func (s stock) headless(contents causal.Set) causal.Set {
+	return contents.Minus(s.headers).Minus(s.bare)
 }
 
 // whyIncomplete returns the excuse for giving up on what is left: some of it lacks something, and all
