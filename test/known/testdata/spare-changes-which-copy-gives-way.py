@@ -1,0 +1,6 @@
+"""In a full depot, a spare changes which copy gives way, and a file comes late. Any change may shift the schedule."""
+# Needs luck.
+
+from replay import replay
+
+replay("begins without", "go", "run", "./cmd/lockbox-lab", "sim", "--seed", "9400008537", "--seeds", "1", "--scene=tight-three")
