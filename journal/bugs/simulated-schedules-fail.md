@@ -56,7 +56,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 9300017779, `half-told`, at b66f31c1 | A link shows ahead of its program's earlier patch | The check. An edit of 1 MB had been deposited as a difference, in a quota of 3 kB. Another device then deleted its base, so it [had to go again whole](deposited-edit-outlives-its-base.md), and did not fit. The patch waited for it, and the link passed both, as a program's saves may. `noteSlow` took no save for slow once it had been deposited. It now does if its author has heard that another device has replaced the version that it was edited from. It has four doctored records. |
 | 9400003517, `tight-three`, at 0b33c947 and b66f31c1 | The spare delays a file | **Open**, and only a delay of synced files. A device wakes and deposits copies that another has asked for, while it is still collecting six files. A copy's worth goes by the latest note of a member that waits for it, and this one has yet to leave its note, so its own deposit displaces those six. That happens without the spare too, but one of them has then just come. Holding back copies until the collection is over may mend it, and was not tried. With check 4 off, the devices reach one folder by turns. |
 | 9400008537, `tight-three`, at 363ce79c and b66f31c1 | The same | **Open**, and only a delay of a synced file. A copy of 106 kB for one member displaces one of 42 kB for a member that has been off longer, as the order of worth says. Without the spare a part of 60 kB is sent instead, and the smaller copy stays. It seems that one more part had given way earlier, so that the larger copy just fitted, but that was not confirmed. With check 4 off, the devices reach one folder by turns. |
-| 9300027174, at 47f38124 | A deleted version is back in a moved directory | **Open**, and no loss. A directory outlived its deletion by a move, and its mover refilled it. A third device moved it again. At its next start the deleter took that move for the one that had won, and refilled it once more, with a file that it had deleted earlier. The first mover strikes such a file when it hears, but here had lost that history. The seed has shifted since. |
+| 9300027174, at 47f38124 | A deleted version is back in a moved directory | [Fixed](second-move-refills-again.md). |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 

@@ -36,11 +36,26 @@ func (t *Tree) contestOf(d *dir) (latest contest) {
 			continue
 		}
 		met[move.Author] = true
-		if c := t.contestWith(move, all); c.lastDeletion > latest.lastDeletion {
+		c := t.contestWith(move, all)
+		if c.lastDeletion > latest.lastDeletion || c.lastDeletion == latest.lastDeletion && t.movesARefill(latest.winner, move) {
 			latest = c
 		}
 	}
 	return latest
+}
+
+// movesARefill reports whether another device's later move is of the directory as it was refilled after an earlier one.
+// The deletion then lost to that one.
+func (t *Tree) movesARefill(later, earlier *Version) bool {
+	if later == nil || later.Author == t.hooks.Self {
+		return false
+	}
+	for v := range t.Each(t.Ancestors(causal.SetOf(later.Dot))) {
+		if v.Intent.Cause == causal.ByRestore && t.Ancestors(causal.SetOf(v.Dot)).Has(earlier.Dot) {
+			return true
+		}
+	}
+	return false
 }
 
 // contestWith is given all the versions of a directory.
