@@ -45,3 +45,7 @@ func TestAMachineIsFetchingUntilItsInventoryKeepsTheLastFile(t *testing.T) {
 func TestAnInventoryKeepsAFileWhoseChunksGoTwice(t *testing.T) {
 	sweep(t, Sweep{Scene: "stocked", First: 9200008943, Seeds: 1})
 }
+
+func TestUnreadableHistoryUnderACheckpointIsNotDepositedWithoutEnd(t *testing.T) {
+	sweep(t, Sweep{Scene: "mishap-three", First: 9200008466, Seeds: 1})
+}
