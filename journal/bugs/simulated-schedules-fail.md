@@ -57,6 +57,8 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 9400003517, `tight-three`, at 0b33c947 and b66f31c1 | The spare delays a file | **Open**, and only a delay of synced files. A device wakes and deposits copies that another has asked for, while it is still collecting six files. A copy's worth goes by the latest note of a member that waits for it, and this one has yet to leave its note, so its own deposit displaces those six. That happens without the spare too, but one of them has then just come. Holding back copies until the collection is over may mend it, and was not tried. With check 4 off, the devices reach one folder by turns. |
 | 9400008537, `tight-three`, at 363ce79c and b66f31c1 | The same | **Open**, and only a delay of a synced file. A copy of 106 kB for one member displaces one of 42 kB for a member that has been off longer, as the order of worth says. Without the spare a part of 60 kB is sent instead, and the smaller copy stays. It seems that one more part had given way earlier, so that the larger copy just fitted, but that was not confirmed. With check 4 off, the devices reach one folder by turns. |
 | 9300027174, at 47f38124 | A deleted version is back in a moved directory | [Fixed](second-move-refills-again.md). |
+| 9300034145, at c1861094 | A change is called deposited, and does not show | The check, which is not mended. The save follows others whose bytes a member had reported. That member's content was then erased, and it had not said so, which is outside the promise. With its disk as it was before, the rehearsal shows every save, with no excuse. But the save had been replaced and went as a bare header, and `explainsEach` wants a fault for that header too. It should pass over a bare header whose successor is there. |
+| 9400017472, `tight-three`, at c1861094 | The spare delays a file | The check, which is not mended. Two files differ in size by a byte, and only one fits whole. With the spare the sitting begins with one, and without it with the other. Why the choice differs was not traced. With check 4 off, the devices reach one folder by turns. |
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 
