@@ -43,6 +43,20 @@ It fails if the taker counts a part of an addition. Rule 12 is in unit tests and
 | A lone device fills its budget, and then gets company and a smaller quota. Small files from the newcomer, older than the series, were not kept. | Each lot has a little room for those. |
 | A machine said that it had fetched everything before its own inventory listed that. | It is fetching until then. |
 
+### Sweeps
+
+Each played `rescues`, `stocked` and the three mishaps about equally. [Every failure was traced](bugs/simulated-schedules-fail.md#open).
+
+| Build | First seed | Schedules | Failures |
+|---|---|---|---|
+| 10ed7979 | 9200000000 | 7,300 | 1, which the next row has too |
+| A draft of 2db88ae5 | 9200000000 | 20,000 | 4: one fixed, one spare copy that is open, and two faults of checks, which are not mended |
+| 67bbee38 | 9200004000 | 10,000 | 1, fixed |
+| 152a967a | 9200008000 | 15,000 | 4: three fixed, and one undone rename that is open |
+
+That is 45,000 different schedules with 9 failures. In none were bytes lost that a user still wanted, though the fault of 9200008992 could have lost some.
+No build has passed 20,000 without a failure, and the last three fixes and the sparing of an evicted circle's deposits came after the last sweep. `mishap-cut` passed 200 schedules at 152a967a, with 472 times inside an addition.
+
 ## What it takes
 
 `path-rescue` has 20,000 files of 4 KiB, at 100 Mbit/s and 30 ms. These are three runs on a quiet machine of 32 cores.
