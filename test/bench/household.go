@@ -182,6 +182,12 @@ func (h *household) missing() (map[string]bool, error) {
 			continue
 		}
 		data, err := os.ReadFile(filepath.Join(h.on.mountPoint(), path))
+		if errors.Is(err, os.ErrNotExist) {
+			// A rename may have come since the listing. What is listed still must open.
+			if now, listErr := h.list(); listErr == nil && !slices.Contains(now, e) {
+				continue
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
