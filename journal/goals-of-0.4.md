@@ -86,6 +86,16 @@ A pair is for round trips of 30 and 150 ms.
 | `cp -r`, `rm -r` | [FUSE's floor is 210 µs a file](the-mount-and-its-floor.md#a-small-file), and the mount's own work would have to fall from 340 µs to 110. A deletion takes 300 µs, for a goal of 180. Both profiles are flat. |
 | A large write | [With no draft at all it is 0.35 to 0.42](the-mount-and-its-floor.md#a-large-file), and the draft is what keeps a write through a kill. |
 
+The last day's fixes did not move the first three rows. These took turns on a quiet machine:
+
+| Seconds | 10ed7979 | 066926c6 |
+|---|---|---|
+| `small` | 1.04, 1.21, 1.13 | 1.10, 1.07, 1.07 |
+| `mixed` | 3.87, 3.86, 3.89 | 3.75, 3.67, 3.70 |
+| `large` | 4.80, 5.19, 4.94 | 5.51, 4.75, 4.75 |
+
+Three runs of 4cb2341a, between those two, were slower: 1.2 to 2.1, 4.9 to 6.1 and 5.0 to 6.0 s. Their host kept the machine waiting for 13 s of CPU or more in each.
+
 A cold read of 1 GiB is no row of those tables. It is at 0.51 to 0.59 of gocryptfs's time, for the benchmark's own goal of 0.5, and was not profiled.
 The first whole product's mount could not be timed: after `cp -r`, today's benchmark finds none of the files on the device.
 
