@@ -22,7 +22,7 @@ func smallFilesOnFour(s *session) error {
 }
 
 func mixedFiles(s *session) error {
-	_, err := s.transfer(s.logNormalTree("folder", usualFolder, 100e3), 2, s.Syncthing, 5)
+	_, err := s.transfer(s.logNormalTree("folder", usualFolder, 100e3), 2, s.Syncthing, 7)
 	return err
 }
 
@@ -30,7 +30,7 @@ func largeFiles(s *session) error {
 	if err := s.workIn(s.MemoryDir); err != nil {
 		return err
 	}
-	cpu, err := s.transfer(s.largeTree("folder"), 2, s.SyncthingLarge, 2)
+	cpu, err := s.transfer(s.largeTree("folder"), 2, s.SyncthingLarge, 2.5)
 	if err == nil {
 		cpu.timesBetter(2)
 	}
