@@ -90,6 +90,9 @@ The first peer passed those on as urgent, outside the bulk lane's pacing. The he
 | Urgent lane, 6 runs | 36.5 to 43.9 | 1.0 to 1.3 |
 | Urgent lane, and a large save's start as bulk, 60 runs | 37.3 to 41.1 | at most 1.44 |
 
+**That broke a slow download over TCP,** which only the rerun of the old cases showed. Five thousand saves were passed on as urgent to a device with a limit of 200 kB/s, and its own one-byte save waited 5.5 s behind them for a receipt.
+TCP gives no measure of the path, so there they go by the bulk lane and its window, and the wait is 2 ms again. The same flood over QUIC was not tried.
+
 The urgent lane also shifts seeds of `test/foldersim` onto older faults of units, which had to be fixed first.
 
 ## Left open

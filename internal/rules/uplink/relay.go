@@ -160,9 +160,10 @@ func (w Work) came() lane.Lane {
 	return lane.Bulk
 }
 
-// forwardLane is the lane on which fresh saves are passed on to the peer.
+// forwardLane is the lane on which fresh saves are passed on to the peer. On a link of unknown speed,
+// only the bulk lane's window keeps a flood of them from queueing ahead of receipts.
 func (p *Peer) forwardLane() lane.Lane {
-	if p.takesUrgent(usualChunk) {
+	if p.expect(0) > 0 && p.takesUrgent(usualChunk) {
 		return lane.Urgent
 	}
 	return lane.Bulk

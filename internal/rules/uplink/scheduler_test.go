@@ -404,3 +404,9 @@ func TestTheStartOfALargeSaveIsPassedOnAsBulk(t *testing.T) {
 	b.Relay(route, lane.Urgent, []Item{{Step: Header, Dot: dot(2)}}, b.now)
 	b.want(0, "C:piece1 c:piece2 C:last1 c:piece2 C:header2")
 }
+
+func TestSavesArePassedOnAsBulkOverALinkOfUnknownSpeed(t *testing.T) {
+	b := newBench(t, &line{}, &line{}, &line{})
+	b.relay(lane.Urgent, 8, 2)
+	b.want(0, "b:piece8*2 b:last8")
+}
