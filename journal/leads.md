@@ -11,6 +11,8 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 - A rescued machine takes each rescued file for one with a single copy, and deposits it again, which can fill a small depot. Its `rescue.fetching` stays above 0 while one hub is down. After a rescue into an evicted home, `status` once counted more unsynced files than it had.
 - A machine that was rescued after an earlier rescue had lost a file once failed a `sync` for that file, seconds after another had passed (seed 8364).
 - The child that holds a locking device's old memory exits after 10 s. On a machine so busy that the new image has not zeroed it by then, that memory is freed as it is. `TestTheOldImageIsZeroed` failed so once, at a load of 300 on 32 cores. A longer wait would keep the home locked for as long after a kill, so the child should end with its parent instead.
+- A rescue does not move on from a keeper that was put back to 0.3.1. Its count of listed files once varied while unkept saves arrived. Why an envelope was unreadable in seed 9200008466 of `mishap-three` is not traced.
+- A flood of small saves that is passed on over QUIC to a device with a download limit may delay its receipts, as it did over TCP.
 - `admin devices --outdated` does not list a member of 0.3.1 in a circle with a standby.
 - Under a full depot, a device that had heard of a concurrent save, and could not get it, once gave that save's base, which was older than what it had shown (seed 8310 of the outside check). No edit was lost, and four replays did not repeat it. `stepsBack` does not look at the other side of the conflict.
 - Once, `verify` on a device from a backup called damaged a file that an evicted device had never finished sending (seed 8009). It is not traced.

@@ -41,7 +41,7 @@ These need this release on the hub. Parts need it on both devices too.
 - **A part of a long copy is never given as the file,** if both devices are upgraded. An open log can be unreadable while its newest content is out of reach.
 - **Whatever replaces another device's unread bytes leaves a copy,** outside any unit. That costs one spare copy for a `mv` over such a file, and for SQLite's `.restore`. `get` keeps the edits in a local copy that has been moved.
 - **History has a floor.** Outside units it also keeps what an absent member still lists, so each can hold one old copy of the folder until it returns or is evicted. Only a purge or a full disk overrides that.
-- **A unit's state that fails its seal is named `(incomplete)`,** and never takes the name. Any device refills a directory that was moved while another deleted it. A deleted unit stays deleted, and a new circle keeps a side that had yet to show.
+- **A unit's state that fails its seal is named `(incomplete)`,** and never takes the name. Any device refills a directory that was moved while another deleted it. A second move brings back nothing that was deleted there earlier. A deleted unit stays deleted, and a new circle keeps a side that had yet to show.
 - **An undo goes on whenever more of the thief's changes come,** by any route, and keeps other members' work. `status` lists what it could not take back.
 - `put` heeds an export's list of ignored files, and rules that `get` has set aside. `get DIR` on a metered link fetches the files that are not listed yet. `syncfs` fails if the disk has.
 - **The version that a deposited edit builds on outlasts a full disk, its age and a cache.** So deleting a shared file of over 128 KiB on a full disk frees its room only once the other members have been on, or at `history --purge`. With a single hub it is enough that the hub has the deletion.
