@@ -64,3 +64,8 @@ The longest on the clock is `TestUnits`: 210 s of CPU on one processor. `test/ap
 
 Tests on real processes ran a `lockbox` without the detector. `.ci/races` runs eight mount tests against one that has it, and fails on any report,
 even from a device that the test then kills. Two runs found no race. The other 470 have not run that way: give `.ci/races` a longer list to do so.
+
+## At 0.4.0
+
+With 10,000 tests, a run from a fresh clone takes about 14 minutes on 32 idle cores, and took 15.5 where the tools had to be installed too. **The goal of 12 is missed.** The tests under the race detector are three quarters of the CPU, and the last stage to end.
+What is left to cut is the detector on the mount's and the end-to-end tests, whose own processes do not have it, or Argon2. Both would test less, so neither was taken.

@@ -76,3 +76,5 @@ A model that did not write them has read each. None changes what the ledger dema
 | `one-cut-reply-from-the-bucket-fails-a-read` | That a film takes over 250 requests, so that it can spoil the 251st. It now takes 18. | `TestOneBadReplyFromTheStoreFailsNoRead`, which spoils every second reply and wants every byte | yes |
 | The 6 s of `TestSilentPartition` | A speed, on the real clock. The rest of the test stays. | `TestAForkedCircleAgreesWithinSixSecondsOfAHeal`: the same story and limit, with whole devices on a fake clock | yes |
 | The minute of `TestALaptopOnASlowLinkHearsOfAnEviction` | Likewise. It still gives up after two minutes. | `TestALaptopsPingsLeaveASlowLinkRoomForAnEviction`: the same link on a fake clock, five times, with a median of at most 45 s | yes |
+
+At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first three above. The fourth, `l1-slow-download`, showed [a new fault](busy-links.md#the-lane-for-passing-on), and passes at d370684e.

@@ -63,7 +63,11 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 9400017472, `tight-three`, at c1861094 | The spare delays a file | The check, which is not mended. Two files differ in size by a byte, and only one fits whole. With the spare the sitting begins with one, and without it with the other. Why the choice differs was not traced. With check 4 off, the devices reach one folder by turns. |
 | 9300040012, at c1861094 and 4754ce9f | A synced save would not survive a power cut | **Open**, and no loss. A device takes some saves, and then a checkpoint of which two versions have yet to come. The saves show, and their author calls them synced. They replace versions that the checkpoint covers and that this device has itself replaced, so a replay stages them, which the first run had not. After a power cut they are whole on the disk, and wait until the rest of the checkpoint has come. With the power really cut there, the schedule passes every other check. No fix was tried. |
 | 9300043465, at a8f7a82e | A deleted version is back in a moved directory | **Open**, and by the trace the check's, like 8600053269. A device deletes `b/a`, and `b` 0.2 s later, while another moves `b`, so the deleter refills both. It has restored another file between the two deletions, and `whyRefilled` allows no change between them. |
-| 9300057528, at 4754ce9f or just before | An undo takes a file that is none of its suspect's doing | **Open**, and by the trace the check's. The suspect had moved a directory while the undoing device deleted it, and had then refilled it. The undo takes back the move with the refill, which leaves that device's own deletion. The check does not count the refill as the suspect's. |
+| 9300057528, at 4754ce9f | An undo takes a file that is none of its suspect's doing | **Open**, and by the trace the check's. The suspect had moved a directory while the undoing device deleted it, and had then refilled it. The undo takes back the move with the refill, which leaves that device's own deletion. The check does not count the refill as the suspect's. |
+| 9300063867, at 4754ce9f | A replaced version is back, as a conflict copy | **Open**, and only a spare copy. One device moves a directory, a second deletes it, and the mover refills it. Neither has heard that a third has edited a file there, so the refilled version stands beside that edit. |
+
+For 0.4.0, 72,000 seeds from 9300000000 gave 104,400 schedules, with 7,200 of each of the three scenes, on builds from 0b33c947 to d370684e. Eleven failed, and are in the table. None lost a file.
+Another 47 hung, and so were not judged: for an hour the simulator ran a job inside a lone sponsor's commit, on its one thread. Of 20,000 `tight` schedules from 9400000000, three failed, each for a file that came a sitting late.
 | 8200088666 | A change is called deposited, and does not show | The check. The only other member was put back from a backup and had not said so, which took three headers. In the rehearsal it then refused the 31-day-old parcels that follow those, and the check wanted a fault for them too. `whyOrphaned` goes by what the depot had before. |
 | 8200059879, 8200095699, `half-told-hard` | An undo's version is gone | The check. One holder of the bytes lost them, and the other was evicted. `broughtBackThenLost` counted only lost disks, and now also a removal since the undo. |
 
