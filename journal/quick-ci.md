@@ -67,5 +67,5 @@ even from a device that the test then kills. Two runs found no race. The other 4
 
 ## At 0.4.0
 
-With 10,000 tests, a run from a fresh clone takes about 14 minutes on 32 idle cores, and took 15.5 where the tools had to be installed too. **The goal of 12 is missed.** The tests under the race detector are three quarters of the CPU, and the last stage to end.
+With 10,371 tests, a run from a fresh clone of d370684e took 10.7 minutes on 32 cores, with the tools installed and Go's cache partly filled. That meets the goal of 12. **On a new machine it is missed:** 10ed7979 took 15.5 minutes there. The tests under the race detector are three quarters of the CPU, and the last stage to end.
 What is left to cut is the detector on the mount's and the end-to-end tests, whose own processes do not have it, or Argon2. Both would test less, so neither was taken.
