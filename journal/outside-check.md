@@ -759,4 +759,104 @@ No run checked these:
 
 ## Release 0.4.0
 
-The load now has large files, a tight quota, a spare that stays off, a rescue and devices of 0.3.1.
+Earlier loads had small files, a depot with room to spare, one release at a time, and no rescue. A model that had written none of the product read the brief and the manual, and added what they lacked.
+
+| Flag | Load |
+|---|---|
+| `--tight` | A quota of 16 MB and a spare that stays off. Clients save files of up to 21 MB, and all rewrite one of 4 MB. Then a file of 32 to 40 MB crosses by turns. |
+| `--rescue` | The last device to work is stolen, and the thief deposits three changes. With every member off and one hub dead, frozen or emptied, a new machine tries a wrong phrase, goes without an approval, may be interrupted, and gets in. With every third seed, all other devices are lost too. |
+| `--mixed` | Every other device runs 0.3.1 (1f58a3c9). Before a rescue they are upgraded, since a standby needs that. |
+
+### What is promised
+
+The brief's promises and those of the README but Rescued are judged as [above](#the-promises) and in [the depot's check](depot-outside.md), now under this load too. These rules are new:
+
+| Promise | Page | The run fails if | Falsified by |
+|---|---|---|---|
+| No large file keeps a small save out. | Depot | 125 kB is not deposited within 30 s, while a file of two quotas waits. | Changing that answer |
+| A spare that stays off costs the others nothing. | Depot | Half a quota is not deposited, once the others have caught up. | The same |
+| A file of any size crosses, at nearly a quota for each turn. | Depot | It takes more turns than half a quota each would, and one more. | Six more turns |
+| Its earlier version stays until all has come. | Depot | A read at the end of a turn gives neither version. | Other bytes |
+| While `status` says so, the phrase and an approval let a machine in, with any one hub down. | Promises | Such an attempt fails, and was not interrupted. | Changing that answer |
+| Neither does so alone. | Promises | An attempt with a wrong phrase, or with no approval, gets in. | Each of the two |
+| A rescue that is run again shows the same code. | Lost laptop | Two codes differ. | Another code |
+| The new machine lists the folder, and opens recent files of up to 25 MB. | Lost laptop, depot | It lacks a name or such a file that the lost device had, and that no other had changed. | Dropping a name; dropping a content |
+| The lost device's work up to the given time is taken. | Lost laptop | It shows what that device had replaced by then. | Adding a file that had been removed |
+| Later changes are not. | Lost laptop | It shows a change of the thief's. | Adding the thief's file |
+| What it saves is deposited. | Lost laptop | A small save is not, unless it says that a tight depot is full. | As in the first row |
+
+The twelve falsifications were made in the real record of seed 8113, which passes as it is. Each broke its own rule and no other. One passed at first, rightly: the attempt that it made fail had been marked as interrupted.
+`test/judge` has a doctored record for each rule, and for each excuse.
+
+That devices of 0.3.1 sync with these needs no rule of its own. A run now also fails if any daemon's log has a panic.
+
+### Runs
+
+No seed was played twice. The machine's load was between 25 and 510 on 32 cores.
+
+| Product | Seeds | Runs | Failed |
+|---|---|---|---|
+| 10ed7979 | 8001 to 8012, 8101, 8102 | 14 | 8009, 8010, 8012, 8102 |
+| 0b33c947 | 8104 to 8320 | 30 | 8111, 8112, 8201, 8204, 8301, 8303, 8306, 8307, 8310, 8315, 8317 |
+| d7052717 | 8321 to 8331 | 10 | 8321, 8324, 8325, 8331 |
+| ae070e39 | 8330 to 8355 | 24 | 8335, 8336, 8342, 8344, 8354 |
+| b66f31c1 | 8356 to 8360 | 5 | |
+| 33d51f3b | 8361 to 8368 | 8 | 8364 |
+| 754d7961 | 8370 to 8386 | 17 | 8371, 8384 |
+
+For seed 8113, and from 8308 on, the second row's build also had the fix to `sync` below. The check changed between the runs, as the next table says.
+
+Of these 108 runs, 27 failed. They had 132,779 changes, 9,471 deposits, 1,634,106 reads, 7,522 outages, 439 lost disks, 810 changes of membership, 27 crossings and 43 rescues.
+Rounds were tight in 21 runs and had a rescue in 37. There were 28 runs with `--loss`, 22 with `--mixed`, 19 with `--caches`, 17 with `--disks`, 16 with `--locks`, 11 with `--from` and 4 with `--rough`.
+None lost a synced write, or left plaintext or a wrap for an evicted key. A run that gets stuck has no audit of its last round, so that says nothing of those rounds.
+
+Not counted are three seeds that were given events for a depot and drew no hubs, so that nothing was played, and two starts of 8101 and 8102 that were interrupted for a mistake in the build.
+
+### After the last fix
+
+Seeds 8401 to 8420 ran on d370684e, three at a time on four busy cores. **Nineteen passed, and 8418 failed.** They had 26,650 changes, 1,373 deposits, 324,988 reads, 1,512 outages, 92 lost disks, 144 changes of membership, 4 crossings and 5 rescues.
+Rounds were tight in 3 runs and had a rescue in 4. There were 6 runs with `--shifts`, 5 each with `--loss`, `--mixed` and `--caches`, 4 with `--locks`, and 3 each with `--from` and `--disks`. Seed 8401 had a tight quota, a spare, lost packets, 0.3.1 and a rescue together.
+
+In 8418 the judge reported a lost write. A device restarted with its content erased, and a second later a program saved a new file on its mount. That file stayed on the device as an ignored one, though no rule covers its name, and never reached the others.
+Its bytes were whole there at the next three audits and in the device's export, and it had not been called synced. The rules file was among the erased content, and the manual says that every new file is ignored while the rules cannot be read. That cause is inferred, and was not replayed.
+The API refused a save as `catching-up` at that moment, which serves the user better. The judge is unchanged, and the record still fails.
+
+### Failures of the product
+
+| Seed | What happened | State |
+|---|---|---|
+| 8010 | An editor had moved a file aside and made the new one. A `sync` before its first write panicked with that file's lock held, and the mount hung for good. 0.3.1 does not. | Fixed by 4cb2341a. The check had waited half an hour for its clients, and now gives up. |
+| 8336, 8342 | A deposited file of 26 MB was lost when a rescue evicted every member, though the hubs had it. `sync` named it in 8336. | Fixed by 40debb5d. A script fails on ae070e39 and passes on 754d7961, and seed 8386 then rescued such a file. |
+| 8012, 8201 | After a device had left, `sync` failed on a whole folder. | [Fixed](bugs/sync-failed-for-a-leavers-history.md). The test has caches where the runs had full disks, and the cause in 8012 is inferred. |
+| 8310 | Under a full depot, a device heard of a concurrent save whose content it could not get. It gave that save's base, which was older than what it had shown. No edit was lost. | **Open.** Five replays by hand did not repeat it. `stepsBack` looks only between the two versions, and not at the conflict's other side. |
+| 8111, 8301, 8310, 8317 | A rescued machine deposited the rescued files again, and its own save found no room. In the first two it said that the depot was full. The others have no such record. | **Open.** It takes a quota that is smaller than the kept files. The check now asks for no room in a tight depot that says it is full. |
+| 8364, 8371 | On a rescued machine, `sync` failed for a file that an earlier rescue had lost. On another, `verify` failed once for a file that was whole. | **Open.** It may tell anew of any save that was lost before its time. |
+| 8009 | After a rollback, `verify` named a new file of an evicted device's that no member listed. | **Not traced.** A replay by hand and three more runs with such rounds passed. |
+| 8384 | `admin locks` said that a device had been unlocked since a time 20 ms or less after its kill. | **Not traced.** A hub that read its last frames late would say so. The error is on the safe side. |
+
+### Failures of the check
+
+Most of these changes relax it, each to what the manual says.
+
+| Seed | What happened | Change |
+|---|---|---|
+| 8111, 8112, 8301 | It read only the rescued files that were listed as local, as soon as `status` counted none to fetch. The last were not yet. | It reads every file that may have been kept. |
+| 8303, 8307 | It waited for that count to end, which it does not while a hub is down. | It waits until the device is quiet. |
+| 8354 | That wait was 2 s, while the device had yet to leave a frozen hub. | It is 6 s. |
+| 8325, 8335 | After a `sync`, a device lacked a deposit that a third could have collected. A full depot drops such copies. | An excuse, only in a tight round and with a third member on in between. Both records then pass, and that of 8310 still fails. |
+| 8336, 8342 | With no member left, the judge asked for the name of a file that is too large to keep. The manual lets that go. | An excuse. It was added before the fix above, and would now hide that fault's return. |
+| 8306, 8324 | A thief's files that come after an undo wait for a second command, as in 992022. Neither record has the `status` that would prove it. | It repeats the command wherever `status` asks. |
+| 8204 | After three lost disks, `verify` said once that a change was lost. | That is allowed with two lost devices. The second must pass. |
+| 8321 | `recover` said that two old versions lacked parts, and the check tried again for ever. | It goes on, and the judge asks for all that was deposited. |
+| 8315 | A home that had been restored before the hub policy was listed as unsealed. | It is not expected to be sealed, nor seized. |
+| 8331 | A remade share needed the phrase. | It runs `unlock`. |
+| 8344 | A save by rename on a cache left a spare copy. The cache had dropped the version, and could not compare it. 0.3.1 does the same. | An excuse, if it stays a copy. |
+| 8102 | The shell that had started the check ended, and the frozen daemons were woken and stopped with it. | Start it in a session of its own. |
+
+### Not checked
+
+- A rescue with sites, with an expired approval, for a suspended user, by a thief who has the phrase, or through the page; pinned files and repositories in one; and more kept files than their room holds.
+- Parts while hubs fail, since the faults end before the large file crosses. With a standby, a file of up to 25 MB can also cross by way of what is kept for a rescue, so the quota is tightest under `--mixed`.
+- That a draft is never called deposited, except as any false word shows when its author is lost.
+- Hubs of 0.3.1 beside these, files of over 40 MB, and whatever takes an hour or more, such as the 30 days of a spare.
+- `--bucket`, `--clocks` and `--liar`, and all that [the last release's runs](#release-031) left out.
