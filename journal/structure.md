@@ -15,11 +15,11 @@ The one fault that was mended needed only a move. The others need types to be sp
 
 ## What 0.4.0 added and deleted
 
-Outside tests, the round added 29,900 lines under `internal` and deleted 4,600. It was to prefer deleting a mechanism to adding a case, and on the whole it did not.
+Outside tests, the round added 30,000 lines under `internal` and deleted 4,600. It was to prefer deleting a mechanism to adding a case, and on the whole it did not.
 
 | Lines | 0.3.1 | 0.4.0 | Chiefly |
 |---|---|---|---|
-| `rules` | 46,600 | 53,700 | The depot at real sizes, and rescue |
+| `rules` | 46,600 | 53,800 | The depot at real sizes, and rescue |
 | `replica` | 20,600 | 25,700 | Parts, drafts, the stand-in and inventories |
 | `shell` | 33,800 | 38,600 | QUIC to depots, standbys and sleep |
 | `fleet` | 29,800 | 33,600 | Trunks, the budget and rescue at the keepers |
@@ -28,5 +28,5 @@ Outside tests, the round added 29,900 lines under `internal` and deleted 4,600. 
 
 - **Added, as packages that take values and return decisions:** `rules/standby`, `rules/inventory`, `rules/stakes`, `rules/progress`, `fleet/budget` and `storage/chunks`.
 - **Deleted:** five writers and four walks of chunks, the forecast of "deposited", the separate path for late undos, history's reprieves, and the hubs' and admins' branches for 0.2.1.
-- **`Replica` grew from 273 methods to 370,** against the plan. The rules of parts, drafts and inventories are in packages, but each needed steps that take the lock and touch the store, and those went where the lock is.
+- **`Replica` grew from 273 methods to 371,** against the plan. The rules of parts, drafts and inventories are in packages, but each needed steps that take the lock and touch the store, and those went where the lock is.
 - Of the mechanical moves that were proposed, none was in the way of the work, and none was made.

@@ -11,16 +11,16 @@ Words are as `wc -w` counts them, which takes each bar of a table for one. The l
 | Part | Before | After | Goal |
 |---|---|---|---|
 | README | 1,500 | 500 | 600 |
-| Guides | 15,000 | 15,100 | 12,000 |
+| Guides | 15,000 | 15,200 | 12,000 |
 | Reference | 28,600 | 13,500 | 15,000 |
-| Formats | 41,400 | 38,500 | 30,000 |
-| Promises, threats and limits | 10,800 | 9,100 | 7,000 |
+| Formats | 41,400 | 38,600 | 30,000 |
+| Promises, threats and limits | 10,800 | 9,500 | 7,000 |
 | Architecture | 5,100 | 2,300 | 2,500 |
 | Testing | 10,400 | 1,700 | 2,500 |
-| Performance | 5,600 | 1,300 | 1,000 |
-| All | 118,400 | **82,100** | 70,000 |
+| Performance | 5,600 | 1,400 | 1,000 |
+| All | 118,400 | **82,700** | 70,000 |
 
-Without the bars and other signs, there are 74,900.
+Without the bars and other signs, there are 75,500.
 
 - **The reference** said again what the guides and `--help` say, and then gave the outcome of every rare meeting of two features. It keeps what a program relies on: routes, fields, exit statuses, limits and the rule behind each outcome. The rare cases are in the tests that hold them.
 - **The five testing pages** listed each tool's flags, and each check's rules and excuses. The flags are under `--help`, and the rules are named in the code. The format of workloads moved beside the workloads, and the tight scenes' checks beside theirs.
