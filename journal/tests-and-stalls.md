@@ -11,3 +11,8 @@ The product was right. Repeating tests on a busy machine had not shown it, since
 | The whole of CI at a load of 200 to 300 | Two real. One took an admin's command to have reached every hub, and one saved on a newcomer that had not caught up. |
 
 Random freezes seldom land in the few milliseconds that matter, so a fixed pause at the step that ends a window is the better search. The first test now times its window, and allows the other outcome only when the manual does.
+
+## A draft that was not yet durable
+
+`TestWritesToAnOpenLinkReachEveryNameAfterAKill` failed once: the write came back beside the file, as `unfinished`. It waited for any draft, which has been there as soon as a write returns since [every write is drafted](every-write-is-drafted.md).
+By reading, a write within 2 ms of another change is drafted as early, and the manual says that such a one goes beside its file. That was not reproduced. The test now waits for a durable draft, as its fellows do, and checks the same bytes. The change has had no second reader.

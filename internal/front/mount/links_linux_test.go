@@ -84,10 +84,7 @@ func TestWritesToAnOpenLinkReachEveryNameAfterAKill(t *testing.T) {
 	a.sh(`printf old > f; ln f g; sync .`)
 	_, err := a.open("g", os.O_WRONLY).WriteString("O")
 	must(t, err)
-	a.world.Eventually("the write is in a draft", func() error {
-		drafts, err := os.ReadDir(a.Home + "/drafts-1")
-		return errIf(err != nil || len(drafts) == 0, "there is none")
-	})
+	a.awaitDrafts(1) // Until it is durable, a write so soon after another change would be recovered beside the file.
 	a.kill()
 	a.up()
 	sync(a, b)
