@@ -25,10 +25,12 @@ const (
 	ProtoSpare  = "lockbox-spare/1" // ProtoSync, with a greeting that may come much later
 	ProtoStripe = "lockbox-stripe/2"
 	ProtoInvite = "lockbox-invite/1"
-	ProtoHub    = "lockbox-hub/5"
+	ProtoHub    = "lockbox-hub/6"
 	// ProtoDepot is a conversation of ProtoHub's with a depot, over QUIC.
 	ProtoDepot = "lockbox-depot/5"
-	// ProtoHub4 lacks the list of outdated members.
+	// ProtoHub5 lacks the times at which hubs first held joins.
+	ProtoHub5 = "lockbox-hub/5"
+	// ProtoHub4 also lacks the list of outdated members.
 	ProtoHub4 = "lockbox-hub/4"
 	// ProtoHub3 also lacks leases, standing orders and the proofs for unlocking.
 	ProtoHub3 = "lockbox-hub/3"

@@ -46,7 +46,7 @@ func Optionally(ctx context.Context) context.Context {
 }
 
 // Protocols are the versions of the hub protocol, the newest first.
-var Protocols = []string{link.ProtoHub, link.ProtoHub4, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
+var Protocols = []string{link.ProtoHub, link.ProtoHub5, link.ProtoHub4, link.ProtoHub3, link.ProtoHub2, link.ProtoHub1}
 
 // ErrWrongKey means that something other than the listed hub answered.
 var ErrWrongKey = errors.New("what answers there does not hold that hub's key: check the address, and that the hub runs with its newest configuration")
@@ -314,7 +314,10 @@ func (c *Conn) Version2() bool { return c.protocol == link.ProtoHub2 }
 func (c *Conn) Before4() bool { return c.Before5() && c.protocol != link.ProtoHub4 }
 
 // Before5 is Before4 for the fifth.
-func (c *Conn) Before5() bool { return c.protocol != link.ProtoHub }
+func (c *Conn) Before5() bool { return c.Before6() && c.protocol != link.ProtoHub5 }
+
+// Before6 is Before4 for the sixth.
+func (c *Conn) Before6() bool { return c.protocol != link.ProtoHub }
 
 // ErrOldHub is what a hub or an admin gets from dialling a hub before version 4.
 var ErrOldHub = errors.New("it runs Lockbox 0.2.1 or earlier: upgrade the hubs first")
