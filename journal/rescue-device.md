@@ -57,5 +57,5 @@ An old newcomer cannot be given a new sentence. The offer's trick for 0.2.1, a r
 - **With no hub in reach, `evict` goes by the log's date for a standby too.** Evicting each one that the lost device had ever made would take the honest one, and in time its inventories.
 - **A standby of an earlier phrase is evicted by `standby on`, `standby off` and `phrase`,** and not by every command that has the phrase. It serves nobody meanwhile, and `status` says so.
 - **A new phrase does not wait for the hubs.** It evicts the standbys in the same write, and makes the next one afterwards. If that fails, the circle has none, and the command says so.
-- **A machine that has no folder yet cannot know whether it has ignore rules.** It takes there to be none, or it could save nothing.
+- **A machine that has no folder yet cannot know whether it has ignore rules.** It first took there to be none, which [sent secrets](bugs/rules-that-cannot-be-read-were-guessed.md). Its saves now wait.
 - **A member that is put back to 0.3.1 wraps its store for the standby.** After its upgrade those wraps stay until the log next changes.

@@ -45,7 +45,12 @@ func (r *Replica) releasesSoon(since time.Time) bool {
 
 // knowsRules reports whether a new file can be judged now.
 func (r *Replica) knowsRules() bool {
-	return !r.withheld.returning && (r.withheld.informed || len(r.book.Peers) == 0)
+	return !r.withheld.returning && (r.withheld.informed || len(r.book.Peers) == 0 && !r.awaitsFolder())
+}
+
+// awaitsFolder reports whether a rescue has admitted this device, and nothing has shown it the folder's rules since.
+func (r *Replica) awaitsFolder() bool {
+	return !r.catchUp.Filled && r.catchUp.AwaitsFolder(r.holdings())
 }
 
 // awaitReturningRules has new files wait until done is called, since their rules may come back after them.
@@ -100,7 +105,7 @@ func (r *Replica) reviewMeetings() {
 		return s.online() && (s.flow == nil || !s.flow.meeting.learnt) && !r.clock.Passed(s.heard.Add(silenceTime))
 	}
 	was := w.informed
-	w.informed = len(r.book.Peers) == 0 || some && (was || !slices.ContainsFunc(r.peers.sessions, awaited))
+	w.informed = !r.awaitsFolder() && (len(r.book.Peers) == 0 || some && (was || !slices.ContainsFunc(r.peers.sessions, awaited)))
 	if w.informed && !was {
 		w.minder.Wake()
 	}

@@ -18,3 +18,5 @@
 A model that did not write the first point has read it, and agrees.
 
 **Test.** `TestAnExportThatIsBroughtBackSendsNothingThatWasIgnored`.
+
+That was [closed by marking the names](export-sends-ignored-files-by-tar-or-after-links.md).

@@ -141,22 +141,25 @@ func TestPutOfAnExportSendsNothingThatWasIgnored(t *testing.T) {
 	a.Put("t/.lockboxignore", "*.log\n")
 	a.Stop()
 	for range 2 {
-		a.Run("export", w.Path("out"), "--path", "t")
+		a.Run("export", w.Path("true"), "--path", "t", "--true-names")
+		a.Run("export", w.Path("marked"), "--path", "t")
 	}
-	if list := string(w.ReadFile("out/.lockboxignore.ignored-here-export")); strings.Count(list, "\n") != 4 {
+	if list := string(w.ReadFile("true/.lockboxignore.ignored-here-export")); strings.Count(list, "\n") != 4 {
 		t.Errorf("the list is %q", list)
 	}
 	a.Up()
 	b.Run("rm", ".lockboxignore", patient)
-	putCopy(b, w.Path("out"), "again")
-	w.Settle(a, b)
-	for _, name := range secrets {
-		if a.Try(nil, "cat", "again/"+name).Status == 0 || b.Cat("again/"+name) != "secret" {
-			t.Errorf("%q has been sent, or is missing", name)
+	for _, top := range []string{"true", "marked"} {
+		putCopy(b, w.Path(top), top)
+		w.Settle(a, b)
+		for _, name := range secrets {
+			if name = top + "/" + name; a.Try(nil, "cat", name).Status == 0 || b.Cat(name) != "secret" {
+				t.Errorf("%q has been sent, or is missing", name)
+			}
 		}
-	}
-	if a.Cat("again/d/shared") != "shared" {
-		t.Error("a synced file has not been sent")
+		if a.Cat(top+"/d/shared") != "shared" {
+			t.Error("a synced file has not been sent")
+		}
 	}
 }
 
@@ -168,7 +171,7 @@ func TestPutOfAPartOfAnExportHeedsItsList(t *testing.T) {
 		a.Run("put", w.WriteFile("secret", "secret"), "t/"+name)
 	}
 	a.Stop()
-	a.Run("export", w.Path("out"), "--path", "t")
+	a.Run("export", w.Path("out"), "--path", "t", "--true-names")
 	a.Up()
 	b.Run("rm", ".lockboxignore", patient)
 	for _, part := range []string{"d", "d/e", "d/e/a.key", "cache", "cache/d", "cache/d/f"} {
@@ -184,5 +187,34 @@ func TestPutOfAPartOfAnExportHeedsItsList(t *testing.T) {
 	}
 	if a.Cat("d/e/shared") != "shared" || a.Cat("d-e/shared") != "shared" {
 		t.Error("a synced file has not been sent")
+	}
+}
+
+func TestAnIgnoredRepositoryIsExportedTwiceAndPutBackWhole(t *testing.T) {
+	w, a, b := pair(t)
+	a.Put(".lockboxignore", "mine/\n")
+	files := []string{"mine/p/.git/HEAD", "mine/p/.git/objects/ab/cd", "mine/p/.git/refs/heads/main", "mine/p/.lockboxignore", "mine/.lockboxignore", "mine/key"}
+	for _, name := range files {
+		w.WriteFile("source/"+name, "secret")
+	}
+	putCopy(a, w.Path("source"), "t")
+	a.Stop()
+	for range 2 {
+		a.Run("export", w.Path("out"), "--path", "t")
+	}
+	a.Run("export", w.Path("")+"/", "--path", "t/mine/key")
+	a.Up()
+	b.Run("rm", ".lockboxignore", patient)
+	putCopy(b, w.Path("out"), "again")
+	putCopy(b, w.Path("key.ignored-here-backup"), "again/lone")
+	putCopy(b, w.Path("out/mine/p.ignored-here-backup/.git/HEAD"), "again/picked")
+	w.Settle(a, b)
+	for _, name := range append(files, "lone", "picked") {
+		if a.Try(nil, "cat", "again/"+name).Status == 0 || b.Cat("again/"+name) != "secret" {
+			t.Errorf("%q has been sent, or is missing", name)
+		}
+	}
+	if listing := b.Run("ls", "-R", "again"); strings.Contains(listing, "ignored-here") {
+		t.Errorf("a mark or a spare copy has come back:\n%s", listing)
 	}
 }

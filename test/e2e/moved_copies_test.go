@@ -190,7 +190,7 @@ func TestWhatAnExportSetsAsideOfIgnoredFilesIsNeverSent(t *testing.T) {
 			t.Errorf("the other device has %s", name)
 		}
 	}
-	wantLocal(t, w, map[string]string{"out/key?*": "secret", "out/doc*(*/key": "secret"})
+	wantLocal(t, w, map[string]string{"out/key*(*": "secret", "out/doc*(*/key*": "secret"})
 }
 
 func TestExportSetsNoEmptyFileAside(t *testing.T) {

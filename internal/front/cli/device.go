@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"runtime"
+	"slices"
 
 	"golang.org/x/term"
 
@@ -16,6 +17,7 @@ import (
 	"lockbox/internal/front/checkout"
 	"lockbox/internal/front/service"
 	"lockbox/internal/front/transfer"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/shell/device"
 )
 
@@ -143,8 +145,9 @@ func (c *joinCmd) Run(ctx context.Context, e *env) error {
 }
 
 type exportCmd struct {
-	Local string `arg:"" help:"The directory to write the files to, in the clear."`
-	Path  string `default:"/" folder:"" help:"Export only this part of the folder."`
+	Local     string `arg:"" help:"The directory to write the files to, in the clear."`
+	Path      string `default:"/" folder:"" help:"Export only this part of the folder."`
+	TrueNames bool   `help:"Write ignored files under their own names. Bring those back only with 'lockbox put', or they may be sent."`
 }
 
 func (c *exportCmd) Run(ctx context.Context, e *env) error {
@@ -163,10 +166,17 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	}
 	unknownSize := func(context.Context) int64 { return 0 }
 	tree, done := transfer.WithDrafts(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), d.Drafts(), c.Path)
+	fallbackName := path.Base(c.Path)
+	if !c.TrueNames {
+		tree = transfer.Marked(tree)
+		if top, _ := d.Files().Stat(ctx, c.Path); top.Ignored { // The tree reports a failure.
+			fallbackName = ignore.Exported(fallbackName)
+		}
+	}
 	err = e.extract(ctx, c.Local, unknownSize, func(x *transfer.Extraction) error {
 		known := checkout.Put{Ledger: api.OpenCheckouts(d), Folder: d.Files(), Local: checkoutName(c.Local)}
 		x.Untouched = func(part transfer.Tree, withAttrs bool) bool {
-			stream := transfer.Stream(part)
+			stream := transfer.Stream(transfer.Unmarked(part))
 			defer stream.Close()
 			same, err := known.Untouched(ctx, c.Path, stream, withAttrs)
 			return same && err == nil
@@ -181,7 +191,10 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 				ignored = append(ignored, &transfer.Item{Path: it.Path, Mode: it.Mode})
 			}
 		}
-		err := x.Run(tree, c.Local, path.Base(c.Path))
+		err := x.Run(tree, c.Local, fallbackName)
+		if !c.TrueNames && slices.ContainsFunc(ignored, func(it *transfer.Item) bool { return !ignore.IsLitter(it.Path) }) {
+			x.Warn("ignored files are written as " + ignore.Exported("NAME") + ", so that no copy of them is sent: `lockbox put` turns that back, and --true-names leaves it out")
+		}
 		list, unlisted := transfer.KeepIgnored(c.Local, ignored)
 		if list != "" {
 			x.Warn(list + " names the ignored files that no rule there covers, so that `lockbox put` does not send them")

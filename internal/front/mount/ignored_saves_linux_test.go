@@ -2,6 +2,7 @@ package mount_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -185,4 +186,25 @@ func TestALateRuleSparesTheLastNameOfASyncedFileAfterARestart(t *testing.T) {
 		a.sh(`echo new > new; for f in moved linked new; do ln $f $f.log; done; rm moved new`)
 	}, func() { b.write(".lockboxignore", "*.log") })
 	b.expectFiles(".", "*.log", "moved\n", "linked\n")
+}
+
+func TestSyncSendsNothingOfAStalledSaveOfAnIgnoredFile(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo dump.sql > .lockboxignore; echo old > notes`)
+	sync(a, b)
+	p := a.start(`exec python3 -uc '
+import os, tempfile
+f, name = tempfile.mkstemp(dir=".")
+os.write(f, b"secret\n" * 50000)
+print("written"); input()
+os.close(f); os.replace(name, "dump.sql")'`)
+	p.await("written")
+	if r := a.Try(nil, "sync", "--timeout", "12s"); r.Status == 0 || !strings.Contains(r.Stderr, "still writing") {
+		t.Errorf("sync gave %+v", r)
+	}
+	fmt.Fprintln(p.in)
+	p.finish()
+	sync(a, b)
+	b.Try(nil, "restore", "/", "--wait", "saved")
+	b.expectOutput(`grep -rl secret . || true`, "")
 }

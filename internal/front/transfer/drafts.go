@@ -81,7 +81,7 @@ func draftItem(ctx context.Context, r *drafts.Recovered, name string) *Item {
 	open := func() *files.File { // The lease is r's, so only the reader is closed.
 		return &files.File{Entry: files.Entry{Meta: folder.Meta{Content: r.Content}}, Reader: content.NewReader(r.Lease, r.Content)}
 	}
-	it := &Item{Path: name, Mode: fs.FileMode(*r.Attrs.Mode).Perm(), MTime: time.Unix(0, *r.Attrs.MTime), Xattrs: r.Attrs.Xattrs, Size: r.Content.Size}
+	it := &Item{Path: name, Mode: fs.FileMode(*r.Attrs.Mode).Perm(), MTime: time.Unix(0, *r.Attrs.MTime), Xattrs: r.Attrs.Xattrs, Size: r.Content.Size, Ignored: r.Ignored}
 	file := open()
 	defer file.Reader.Close()
 	it.Extents = storedExtents(ctx, file)

@@ -45,6 +45,8 @@ func isRegular(local string) bool {
 type treeRules struct {
 	own, kept *localRules
 	above     []outerList
+	// marked says that an export has marked the entry, or a directory above it: see Marked.
+	marked bool
 }
 
 // An outerList has the list of an export of which a tree is a part, or the export's rules above the tree.
@@ -72,7 +74,7 @@ func listsAbove(top string) (lists []outerList, _ error) {
 // covering returns the path of a rules file by which an entry is ignored, or "".
 func (r treeRules) covering(name string, isDir bool) string {
 	listed := func(l outerList) bool { return l.rules.covering(path.Join(l.top, name), isDir) != "" }
-	if r.kept.covering(name, isDir) != "" || slices.ContainsFunc(r.above, listed) {
+	if r.marked || r.kept.covering(name, isDir) != "" || slices.ContainsFunc(r.above, listed) {
 		return ignore.ExportList
 	}
 	return r.own.covering(name, isDir)

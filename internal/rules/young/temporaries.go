@@ -26,6 +26,8 @@ type saving struct {
 	names []order.Place
 	// anew says that the last was made as mkstemp does, and so is waited for while it is open.
 	anew bool
+	// guarded says that nothing else ends that wait: see Entry.Guarded.
+	guarded bool
 	// hurried says that its growth no longer counts as work: see Hurry.
 	hurried  bool
 	counted  int64
@@ -55,15 +57,17 @@ func (t *Tracker) beginSaving(e Entry, now time.Time) withhold.Batch {
 		s = &saving{batch: withhold.Apart + t.begun, by: e.By, beganAt: now}
 		t.saves = append(t.saves, s)
 	}
-	if s.anew = false; len(s.names) <= mostTemporaries {
+	s.anew, s.guarded = false, false
+	if len(s.names) <= mostTemporaries {
 		s.names = append(s.names, e.Place)
-		s.State, s.anew, s.counted = State{Open: true}, e.Anew, 0
+		s.State, s.anew, s.guarded, s.counted = State{Open: true}, e.Anew, e.Anew && e.Guarded, 0
 		s.workedAt, s.openAt, s.aliveAt = now, now, now
 	}
 	return s.batch
 }
 
 // Hurry has the saves that are under way end within RestTime, for a user who asks for a sync. One may be a recording.
+// Those that are guarded go on.
 func (t *Tracker) Hurry() {
 	for _, s := range t.saves {
 		s.hurried = true
@@ -94,6 +98,17 @@ func (s *saving) see(state State, now time.Time) {
 }
 
 func (s *saving) over(now time.Time, mayLinger bool) bool {
-	ended := s.Ended && !s.Open && (!s.Scripted || !mayLinger || now.Sub(s.aliveAt) >= LingerTime)
-	return ended || (!s.anew || !s.Open) && now.Sub(s.openAt) >= LoneTime || now.Sub(s.workedAt) >= RestTime || now.Sub(s.beganAt) >= IdleTime
+	if s.guarded {
+		return !s.Open && (s.ended(now, mayLinger) || now.Sub(s.openAt) >= LoneTime)
+	}
+	return s.ended(now, mayLinger) || (!s.anew || !s.Open) && now.Sub(s.openAt) >= LoneTime || now.Sub(s.workedAt) >= RestTime || now.Sub(s.beganAt) >= IdleTime
+}
+
+func (s *saving) ended(now time.Time, mayLinger bool) bool {
+	return s.Ended && !s.Open && (!s.Scripted || !mayLinger || now.Sub(s.aliveAt) >= LingerTime)
+}
+
+// Guards reports whether some file waits for nothing but its close.
+func (t *Tracker) Guards() bool {
+	return t.saving(func(s *saving) bool { return s.guarded && s.Open }) != nil
 }

@@ -21,7 +21,6 @@ func TestHowLongAFileInAUsedDirectoryWaits(t *testing.T) {
 		"its script runs on":      {temporary, State{Ended: true, Scripted: true}, tick + LingerTime},
 		"mkstemp's, closed":       {anew, State{}, tick + LoneTime},
 		"mkstemp's, open":         {anew, State{Open: true}, RestTime},
-		"an unpacker stalls":      {Entry{Copied: true, ByCopier: true}, State{}, tick + IdleTime},
 		"a file manager has done": {Entry{Copied: true}, State{}, RestTime},
 	} {
 		var s scene
@@ -71,5 +70,28 @@ func TestProgramThatKeepsMakingFilesHasThemSent(t *testing.T) {
 		}
 		s.Begin(e, s.now)
 		s.See(1, State{Open: true}, s.now)
+	}
+}
+
+func TestNoTimeEndsTheWaitOfWhatIsKnownToBeUnfinished(t *testing.T) {
+	for name, e := range map[string]Entry{
+		"mkstemp's":     {By: 1, MayBeTemporary: true, Anew: true, Guarded: true},
+		"an unpacker's": {By: 1, Copied: true, ByCopier: true},
+	} {
+		var s scene
+		batch := s.Begin(e, s.now)
+		for range 100 {
+			s.Hurry()
+			s.now = s.now.Add(IdleTime)
+			s.See(1, State{Open: true}, s.now)
+			s.Review(s.now)
+		}
+		if !s.Busy(batch) || !s.Insists(batch) {
+			t.Errorf("%s has stopped waiting", name)
+		}
+		s.See(1, State{Ended: true}, s.now)
+		if s.Review(s.now); s.Busy(batch) {
+			t.Errorf("%s outlasts its program", name)
+		}
 	}
 }

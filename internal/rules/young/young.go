@@ -19,7 +19,8 @@ const (
 	// LingerTime is how long a copy outlasts its programs, while the script that started the first is
 	// running. That may start one for each file.
 	LingerTime = 250 * time.Millisecond
-	// IdleTime ends a copy whose pauses add up to it, or a recorder's files would never be synced.
+	// IdleTime ends a copy whose pauses add up to it, or a recorder's files would never be synced. It does not end one
+	// that is known to be unfinished.
 	IdleTime = 5 * time.Minute
 	// workBytes is how much a file must grow to count as work. A log grows more slowly.
 	workBytes = 64 << 10
@@ -40,6 +41,8 @@ type Entry struct {
 	Suspect bool
 	// MayBeTemporary says that a rename could make it an ignored file, and Anew that it was made as mkstemp does.
 	MayBeTemporary, Anew bool
+	// Guarded says that only its owner may read it, as with mkstemp, or that it is beside an ignored file.
+	Guarded bool
 	// ByCopier says that its program ends when it has copied all: see EndsWithCopy.
 	ByCopier bool
 }
@@ -315,7 +318,7 @@ func (t *Tracker) Review(now time.Time) {
 		}
 		if c.unfinished() {
 			c.due = false
-			return c.idle >= IdleTime
+			return false
 		}
 		// A program that has only made a directory for others to fill is not waited for.
 		c.due = rest >= LoneTime && (c.lone() || now.Sub(c.filledAt) >= LoneTime)

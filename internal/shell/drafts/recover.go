@@ -185,6 +185,8 @@ type Recovered struct {
 	Links   []string
 	Content content.Ref
 	Attrs   files.Attrs
+	// Ignored says that it is to stay on this device.
+	Ignored bool
 	// Lease holds the content.
 	Lease *replica.Lease
 
@@ -257,6 +259,7 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 		}
 		return nil, err
 	}
+	r.Ignored = d.folder.Ignores(lease)
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
 	justBegun := r.isNew && s.Size > 0 && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
 	isLog, outdated := d.inUnit(&at)

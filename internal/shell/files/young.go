@@ -23,6 +23,9 @@ func (f *Folder) RemovedDir() { f.ignored.RemovedDir(f.shared.dir) }
 // AwaitsCopy is ignored.Store.AwaitsCopy.
 func (f *Folder) AwaitsCopy() bool { return f.ignored.AwaitsCopy() }
 
+// AwaitsClose is ignored.Store.AwaitsClose.
+func (f *Folder) AwaitsClose() bool { return f.ignored.AwaitsClose() }
+
 // Visits is ignored.Store.Visits.
 func (f *Folder) Visits(by order.Program) { f.ignored.Visits(by) }
 

@@ -23,6 +23,8 @@ type Making struct {
 
 	// Anew says that the program refuses a name that is taken, as mkstemp does.
 	Anew bool
+	// Private says that only its owner may read it.
+	Private bool
 	// Remakes says that it saves a file by deleting it and making another.
 	Remakes bool
 	// Unpacks says that it does nothing but copy trees, and MayUnpack that it may be doing so.
@@ -59,7 +61,10 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	filled, copying := s.minder.fills(dir, m.By)
 	b.Anew, b.ByCopier = m.Anew, m.EndsWithCopy
 	if !filled {
-		mayReplace := !m.IsDir && m.Name != ignore.FileName && !ignore.IsLitter(m.Name) && s.Ruled() && (m.Anew || s.hasIgnoredFile(dir))
+		ruled := !m.IsDir && m.Name != ignore.FileName && !ignore.IsLitter(m.Name) && s.Ruled()
+		beside := ruled && s.hasIgnoredFile(dir)
+		mayReplace := beside || ruled && m.Anew
+		b.Guarded = beside || m.Private
 		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
 			at, _, _ := t.DirPath(dir)
 			if _, inside := unit.Enclosing(at + "/"); inside { // No rules come there, and others' changes rest on it.
@@ -130,6 +135,13 @@ func (s *Store) AwaitsCopy() bool {
 	s.minder.mu.Lock()
 	defer s.minder.mu.Unlock()
 	return s.minder.copies.Unfinished()
+}
+
+// AwaitsClose reports whether a new file waits for its program to close it, since it may become an ignored one.
+func (s *Store) AwaitsClose() bool {
+	s.minder.mu.Lock()
+	defer s.minder.mu.Unlock()
+	return s.minder.copies.Guards()
 }
 
 // isEmpty reports whether there is no file in or below a directory.

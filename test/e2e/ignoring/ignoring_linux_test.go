@@ -135,7 +135,7 @@ func TestCommandsSayWhatIsIgnored(t *testing.T) {
 	says(t, a.Try(nil, "leave", "--yes").Stderr, "1 ignored file")
 	a.Stop()
 	a.Run("export", w.Path("all"))
-	says(t, string(w.ReadFile("all/a.log")), "again")
+	says(t, string(w.ReadFile("all/a.ignored-here-backup.log")), "again")
 }
 
 func TestPutOfATreeObeysItsRules(t *testing.T) {
@@ -353,4 +353,27 @@ func TestDamageToAnIgnoredFileIsNamedAndHoldsUpNothing(t *testing.T) {
 	a.Run("sync")
 	w.Settle(a, b)
 	lists(t, b, "good.bin")
+}
+
+func TestNoFileIsIgnoredForGoodWhileTheRulesAreDamaged(t *testing.T) {
+	w, a, b := pair(t, "*.tmp\n")
+	a.Stop()
+	lost, err := filepath.Glob(filepath.Join(a.Home, "store/chunks/*.pack"))
+	must(t, err)
+	a.Up()
+	a.Put("other", proctest.Random(200<<10))
+	w.Settle(a, b)
+	b.Stop()
+	a.Stop()
+	for _, pack := range lost {
+		must(t, os.Remove(pack))
+	}
+	a.Up()
+	if r := a.Try(strings.NewReader("work"), "put", "-", "report", "--wait", "saved"); r.Status == 0 {
+		t.Errorf("a file was judged without the rules: %v", listing(a))
+	}
+	b.Up()
+	w.Eventually("the rules are mended", func() error { return a.Machine.Run("cat", ".lockboxignore") })
+	a.Put("report", "work")
+	says(t, b.Cat("report"), "work")
 }
