@@ -39,6 +39,8 @@ type Taken struct {
 	AsOf time.Time
 	// Later counts the changes that the lost devices have dated after their times, and that others' inventories have brought.
 	Later int
+	// CutOff says that the keepers have additions from after those times, which it has not taken.
+	CutOff bool
 	// Damaged says that a part of one could not be used, so that later changes may be missing.
 	Damaged bool
 }
@@ -47,7 +49,7 @@ type Taken struct {
 type rescue struct {
 	standby circle.DeviceID
 	key     hpke.PrivateKey
-	before  map[circle.DeviceID]time.Time
+	cut     inventory.Cut
 	Taken
 	kept causal.Set
 	done bool
@@ -55,17 +57,21 @@ type rescue struct {
 }
 
 // admits reports whether to take a parcel, which was sealed under some heads.
-func (x *rescue) admits(p parcel.Stock, log *circle.Log, heads []circle.RecordID) bool {
-	if at, given := x.before[p.Depositor]; given {
-		return time.Unix(0, p.Time).Before(at)
+func (t *take) admits(p *inventory.Part, log *circle.Log, heads []circle.RecordID) bool {
+	if t.rescue == nil {
+		return true
+	} else if t.cut.Excludes(p) {
+		t.result.CutOff = true
+		return false
 	}
-	return log.Live(p.Depositor) && !slices.Contains(log.RemovedSince(heads), p.Depositor)
+	_, lost := t.cut.Before[p.Depositor]
+	return lost || log.Live(p.Depositor) && !slices.Contains(log.RemovedSince(heads), p.Depositor)
 }
 
 // TakeInventories fills a device that a standby has admitted. It takes the members' inventories, and those of the removed devices
 // that are given a time, as the keepers had them before that. It returns once the names are durable, and the content follows without the key.
-func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, key hpke.PrivateKey, before map[circle.DeviceID]time.Time) (Taken, error) {
-	x, in := &rescue{standby: standby, key: key, before: before}, &r.inventories
+func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, key hpke.PrivateKey, cut inventory.Cut) (Taken, error) {
+	x, in := &rescue{standby: standby, key: key, cut: cut}, &r.inventories
 	var until time.Time
 	defer r.PollKeepers()()
 	r.mu.Do(func() {
@@ -91,7 +97,7 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 		return false, nil
 	})
 	if err != nil || x.Inventories == 0 {
-		return Taken{Damaged: x.Damaged}, err
+		return Taken{Damaged: x.Damaged, CutOff: x.CutOff}, err
 	} else if err := r.AcceptFolder(); err != nil {
 		return Taken{}, err
 	}
@@ -108,7 +114,7 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 		}
 	}
 	for v := range r.each(r.record.Taken.Headers.Intersect(r.archive.kept())) {
-		if at, lost := before[v.Author]; lost && v.Time > at.UnixNano() {
+		if at, lost := cut.Before[v.Author]; lost && v.Time > at.UnixNano() {
 			x.Later++
 		}
 	}
@@ -155,8 +161,8 @@ func (s *DepotSession) takeStocked(f *parcel.Stocked) error {
 		return errUnasked
 	}
 	for _, p := range f.Parcels {
-		if t.rescue == nil || t.admits(p, log, log.Heads()) {
-			t.stock = append(t.stock, &inventory.Part{Stock: p})
+		if part := (&inventory.Part{Stock: p}); t.admits(part, log, log.Heads()) {
+			t.stock = append(t.stock, part)
 		}
 	}
 	if !f.More {
@@ -200,7 +206,7 @@ func (s *DepotSession) chooseBodies() {
 	if t.rescue != nil {
 		have, t.kept = a.kept().Minus(a.missing), sum.Kept
 		for _, p := range whole {
-			if at := time.Unix(0, p.Time); at.After(t.result.AsOf) {
+			if at := t.cut.Date(p); at.After(t.result.AsOf) {
 				t.result.AsOf = at
 			}
 		}
@@ -239,7 +245,7 @@ func (s *DepotSession) takePart(f *parcel.Delivery) error {
 		t.result.Damaged = true
 	case t.bodies:
 		s.admitPart(d)
-	case t.rescue == nil || t.admits(part.Stock, r.log, p.Heads):
+	case t.admits(&inventory.Part{Stock: part.Stock, Label: label}, r.log, p.Heads):
 		part.Label = label
 		if len(p.Bases) > 0 {
 			part.Base = p.Bases[0]

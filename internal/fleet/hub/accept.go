@@ -186,6 +186,9 @@ func (s *server) serve(ctx context.Context, c *wire.Conn, key [32]byte, hello wi
 	case *wire.Visits:
 		depotHost{s}.serveHub(ctx, c, org.Key(key))
 		return nil
+	case *wire.Clock:
+		c.Write(0, &wire.Clock{Now: now()})
+		return nil
 	case *wire.Probe:
 		c.Write(0, &wire.Health{Hubs: s.list.get().Marshal(), Ready: s.unready() == nil})
 		return nil

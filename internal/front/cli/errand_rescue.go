@@ -40,7 +40,7 @@ func (r *errand) rescue(ctx context.Context) error {
 			}
 		},
 	}.Run(ctx, r.cfg)
-	if done.Taken.Later+done.Taken.Unkept.Count > 0 || done.Taken.Damaged {
+	if done.Taken.Later+done.Taken.Unkept.Count > 0 || done.Taken.Damaged || done.Taken.CutOff {
 		r.outcome.Notes = append(r.outcome.Notes, cautionsOf(done.Taken)...)
 	}
 	if done.PhraseKnown {
@@ -61,9 +61,9 @@ func (r *errand) tellWaiting(ctx context.Context, changes <-chan web.Waiting) {
 	}
 }
 
-func (r *errand) lost(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error) {
+func (r *errand) lost(log *circle.Log, self circle.DeviceID, now time.Time) (map[circle.DeviceID]time.Time, error) {
 	since := map[circle.DeviceID]time.Time{}
-	for _, d := range mayBeLost(log, self, time.Now()) {
+	for _, d := range mayBeLost(log, self, now) {
 		id := d.ID.String()
 		r.outcome.Devices = append(r.outcome.Devices, api.Device{ID: id, Name: d.Name, Label: log.Label(d.ID), State: d.State.String(), Joined: log.Joined(d.ID)})
 		if at, lost := r.Lost[id]; lost {

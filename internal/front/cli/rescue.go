@@ -24,7 +24,7 @@ type rescueCmd struct {
 	Org     string        `placeholder:"HOST:PORT" help:"The address of any of your organisation's hubs. Your helpdesk has it."`
 	User    string        `help:"Your name in the organisation, such as your work address."`
 	Name    string        `help:"What to call this device."`
-	Before  []string      `placeholder:"DEVICE=TIME" sep:"none" help:"A device that is lost, and when you last had it, such as laptop=3h or laptop='2027-01-05 14:30'. It is evicted, and its work up to then is taken. Repeat it for more. Without it, you are asked."`
+	Before  []string      `placeholder:"DEVICE=TIME" sep:"none" help:"A device that is lost, and when you last had it, such as laptop=3h or laptop='2027-01-05 14:30'. It is evicted, and its work up to then is taken. With laptop=now all of it is. Repeat it for more. Without it, you are asked."`
 	Timeout time.Duration `help:"How long to wait for the helpdesk. By default there is no limit."`
 	Yes     bool          `short:"y" help:"Do not ask for confirmation."`
 	Forgo   bool          `help:"Go on even if the time that you give loses all the files that the hubs keep."`
@@ -47,6 +47,8 @@ type rescued struct {
 	// AsOf is when the hubs were last told of the folder. Later counts the lost devices' changes in it from after their times.
 	AsOf  time.Time `json:"as_of,omitzero"`
 	Later int       `json:"later,omitempty"`
+	// CutOff says that the hubs have more of those devices' work, from after their times, which was not taken.
+	CutOff bool `json:"cut_off,omitempty"`
 	// PhraseKnown says that a thief has had the phrase, and PhraseChanged that it has been replaced for that.
 	PhraseKnown   bool `json:"phrase_known,omitempty"`
 	PhraseChanged bool `json:"phrase_changed,omitempty"`
@@ -81,9 +83,9 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	survivePipe()
 	done, err := device.Rescue{
 		Host: c.Org, User: c.User, Name: c.Name, Phrase: phrase, Progress: e.rescueProgress(), Forgo: c.Forgo,
-		Lost: func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error) {
+		Lost: func(log *circle.Log, self circle.DeviceID, now time.Time) (map[circle.DeviceID]time.Time, error) {
 			limit.Stop()
-			return losses.of(log, self)
+			return losses.of(log, self, now)
 		},
 		NewPhrase: func(phrase string) error {
 			if e.discards() {
@@ -136,6 +138,8 @@ func (e *env) rescueProgress() func(unlock.Progress) {
 // explainRescue adds what to do next to a refusal that has changed nothing.
 func explainRescue(err error) error {
 	switch {
+	case errors.Is(err, device.ErrLostLater):
+		return usageError(err)
 	case errors.Is(err, share.ErrLapsed):
 		return waitError(fmt.Errorf("%w: run this again, and ask for another", share.ErrLapsed))
 	case errors.Is(err, unlock.ErrNotApproved):
@@ -155,7 +159,7 @@ func describeRescue(done device.Rescued, passed []circle.Device) rescued {
 		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
 		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
 		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged, AsOf: done.Taken.AsOf, Later: done.Taken.Later,
-		Unkept: done.Taken.Unkept.Count,
+		Unkept: done.Taken.Unkept.Count, CutOff: done.Taken.CutOff,
 	}
 	for _, d := range done.Evicted {
 		r.Evicted = append(r.Evicted, d.ID.String())
@@ -203,6 +207,10 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 func cautionsOf(taken replica.Taken) (notes []string) {
 	if taken.Inventories > 0 {
 		notes = append(notes, "The hubs had the folder as of "+text.Time(taken.AsOf)+". Later saves can come only from another member.")
+	}
+	if taken.CutOff {
+		notes = append(notes, "The hubs also have work of a lost device that their clocks date after the time that you gave. It was not taken. "+
+			"If nobody else has had that device, run the rescue again today with `--before DEVICE=now`, before you start this one.")
 	}
 	if taken.Unkept.Count > 0 {
 		notes = append(notes, api.Unkept(taken.Unkept)+" `lockbox status` says what is still missing.")

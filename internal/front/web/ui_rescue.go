@@ -3,7 +3,6 @@ package web
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -131,9 +130,6 @@ func (s *setup) finish(r *http.Request) (string, error) {
 			continue
 		}
 		when, err := parseLocalTime(r.PostForm.Get("when-" + d.ID))
-		if err == nil && when.After(time.Now()) {
-			err = errors.New("that time has yet to come")
-		}
 		if err != nil {
 			return "", fmt.Errorf("for %s: %w", d.Label, err)
 		}

@@ -168,3 +168,24 @@ func FuzzMemory(f *testing.F) {
 		}
 	})
 }
+
+func TestACutGoesByTheAuthorsDateOnlyIfTheKeepersHasYetToCome(t *testing.T) {
+	now := time.Unix(1_800_000_000, 0)
+	cut := Cut{Before: map[circle.DeviceID]time.Time{{}: now.Add(-time.Hour)}, Now: now}
+	for name, c := range map[string]struct {
+		keepers, authors time.Duration
+		excluded         bool
+	}{
+		"before the loss":              {-2 * time.Hour, 0, false},
+		"backdated by a thief":         {-time.Minute, -2 * time.Hour, true},
+		"at a keeper that is not true": {time.Second, -2 * time.Hour, true},
+		"after a clock that was ahead": {30 * 24 * time.Hour, -2 * time.Hour, false},
+		"a thief's, after that":        {30 * 24 * time.Hour, -time.Minute, true},
+		"with both clocks ahead":       {30 * 24 * time.Hour, time.Hour, true},
+	} {
+		p := &Part{Stock: parcel.Stock{Time: now.Add(c.keepers).UnixNano()}, Label: &Label{Time: now.Add(c.authors).UnixNano()}}
+		if cut.Excludes(p) != c.excluded || cut.Date(p).After(now.Add(keepersDiffer)) {
+			t.Errorf("a part %s is dated %v, and excluded is %v", name, cut.Date(p), !c.excluded)
+		}
+	}
+}

@@ -8,6 +8,10 @@ import (
 	"lockbox/internal/rules/circle"
 )
 
+// NoCutOff is the time of a loss after which nobody else has had the device. It is later than any clock, right or wrong, so
+// only the device's eviction ends its work.
+var NoCutOff = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
+
 // A Loss is what a user and the keepers say of some devices that are gone.
 type Loss struct {
 	// Since has the time at which each was lost.

@@ -17,6 +17,7 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/rules/standby"
@@ -37,6 +38,9 @@ const (
 // ErrStandbyTooNew stops a rescue that would evict the only key to its user's files.
 var ErrStandbyTooNew = errors.New("all that the hubs keep of your files is sealed to a standby that was made after the time that you gave")
 
+// ErrLostLater stops one that has been given a time in the future.
+var ErrLostLater = errors.New("nothing has changed, since that time has yet to come")
+
 // A Rescue lets a machine into its user's circle by the standby, with no member on.
 type Rescue struct {
 	// Host is the address of any of the organisation's hubs.
@@ -44,9 +48,9 @@ type Rescue struct {
 	// Code, if set, is given what the user reads to the helpdesk, and Progress each change after that.
 	Code     func(code string)
 	Progress func(unlock.Progress)
-	// Lost, if set, says which devices are gone, and since when. A zero time is now. It is
-	// called after the approval and before anything is signed, and its error changes nothing.
-	Lost func(log *circle.Log, self circle.DeviceID) (map[circle.DeviceID]time.Time, error)
+	// Lost, if set, says which devices are gone, and since when. A zero time is now, and cuts nothing off. It is called after the
+	// approval, with the time by the keepers' clocks, and before anything is signed. Its error changes nothing.
+	Lost func(log *circle.Log, self circle.DeviceID, now time.Time) (map[circle.DeviceID]time.Time, error)
 	// NewPhrase, if set, is called if a thief has the phrase, and returns once its user has the new one.
 	NewPhrase func(phrase string) error
 	// Forgo goes on despite ErrStandbyTooNew, and so gives up those files.
@@ -73,6 +77,8 @@ type rescuer struct {
 	// by is the standby that admits the machine.
 	by   *standby.Keys
 	loss standby.Loss
+	// now is by the keepers' clocks.
+	now func() time.Time
 }
 
 // Run waits for the helpdesk's approval, and returns with the device stopped. The standby's keys are in this process
@@ -126,7 +132,8 @@ func (x *rescuer) admit(ctx context.Context, cfg Config) (*Key, error) {
 			return nil, fmt.Errorf("add this home's membership log to the hubs': %w", err)
 		}
 	}
-	ticket, err := x.weigh(log, keys.ID, given.Standbys, h.Now())
+	x.now = func() time.Time { return time.Now().Add(given.Ahead) }
+	ticket, err := x.weigh(log, keys.ID, given.Standbys)
 	if err != nil {
 		return nil, err
 	}
@@ -213,13 +220,13 @@ func (x *rescuer) ask(ctx context.Context, h *home, keys, old *identity.Keys) (*
 }
 
 // weigh asks what has been lost, and chooses the standby. It returns that one's ticket.
-func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.Standby, now time.Time) (share.Ticket, error) {
+func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.Standby) (share.Ticket, error) {
 	x.loss = standby.Loss{Lodged: map[circle.DeviceID]time.Time{}}
 	for _, s := range given {
 		x.loss.Lodged[s.Ticket.Home.Device] = s.Lodged
 	}
 	if x.Lost != nil {
-		since, err := x.Lost(log, self)
+		since, err := x.Lost(log, self, x.now())
 		if err != nil {
 			return share.Ticket{}, err
 		}
@@ -229,7 +236,9 @@ func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.St
 		if d, known := log.Device(id); !known || d.Standby || id == self {
 			return share.Ticket{}, fmt.Errorf("the circle has no other device %s", text.ShortID(id.String()))
 		} else if since.IsZero() {
-			x.loss.Since[id] = now
+			x.loss.Since[id] = standby.NoCutOff
+		} else if since.After(x.now()) && since.After(time.Now()) {
+			return share.Ticket{}, fmt.Errorf("%w: %s is lost since %s, and by the hubs' clocks it is %s", ErrLostLater, text.Safe(log.Label(id)), text.Time(since), text.Time(x.now()))
 		}
 	}
 	admitter, ok := x.loss.Admitter(log)
@@ -340,7 +349,7 @@ func (x *rescuer) settle(ctx context.Context, d *Device) error {
 	}
 	if d.Log().Serves(x.by.ID) {
 		var err error
-		if x.Taken, err = d.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, x.loss.Since); err != nil {
+		if x.Taken, err = d.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, inventory.Cut{Before: x.loss.Since, Now: x.now()}); err != nil {
 			return fmt.Errorf("this device is a member, but has not got the folder's names, so run this again: %w", err)
 		}
 	}

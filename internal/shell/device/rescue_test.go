@@ -56,7 +56,9 @@ func (c *campus) rescue(lost ...*node) Rescue {
 	return Rescue{
 		Host: c.keepers()[0].Addr, User: "user", Name: "new", Phrase: c.nodes[0].phrase,
 		Code: func(code string) { go c.approve(code) },
-		Lost: func(*circle.Log, circle.DeviceID) (map[circle.DeviceID]time.Time, error) { return since, nil },
+		Lost: func(*circle.Log, circle.DeviceID, time.Time) (map[circle.DeviceID]time.Time, error) {
+			return since, nil
+		},
 	}
 }
 
@@ -101,6 +103,40 @@ func TestARescuedLaptopDepositsAndTheFolderFollows(t *testing.T) {
 	})
 }
 
+func TestAMachineWithAWrongClockGoesByTheKeepers(t *testing.T) {
+	for name, c := range map[string]struct {
+		skew, ago time.Duration
+		want      string
+	}{
+		"slow, until now":     {-48 * time.Hour, 0, "tuesday"},
+		"slow, with a span":   {-48 * time.Hour, time.Minute, "tuesday"},
+		"fast, before a save": {48 * time.Hour, time.Hour, "monday"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withStandby(t, 1, func(w *campus) {
+				laptop, fresh := w.nodes[0], w.add()
+				for _, day := range []string{"monday", "tuesday"} {
+					laptop.put("report", day, replica.Saved)
+					time.Sleep(40 * time.Minute)
+				}
+				laptop.down()
+				r := w.rescue()
+				r.Lost = func(_ *circle.Log, _ circle.DeviceID, now time.Time) (map[circle.DeviceID]time.Time, error) {
+					if c.ago == 0 {
+						return map[circle.DeviceID]time.Time{laptop.ID(): {}}, nil
+					}
+					return map[circle.DeviceID]time.Time{laptop.ID(): now.Add(-c.ago)}, nil
+				}
+				fresh.cfg.Now = func() time.Time { return time.Now().Add(c.skew) }
+				if taken := fresh.rescuedBy(r).Taken; taken.CutOff != (c.want == "monday") {
+					t.Errorf("it has taken %+v", taken)
+				}
+				fresh.reads("report", c.want)
+			})
+		})
+	}
+}
+
 func TestALoneRescuedLaptopDoesNotCallItsFolderEmpty(t *testing.T) {
 	withStandby(t, 1, func(c *campus) {
 		laptop, fresh, second := c.nodes[0].down(), c.add(), c.add()
@@ -133,7 +169,9 @@ func TestARescueThatIsCutShortKeepsItsApproval(t *testing.T) {
 		laptop, fresh, errTypo := c.nodes[0].down(), c.add(), errors.New("typo")
 		r := c.rescue(laptop)
 		lost := r.Lost
-		r.Lost = func(*circle.Log, circle.DeviceID) (map[circle.DeviceID]time.Time, error) { return nil, errTypo }
+		r.Lost = func(*circle.Log, circle.DeviceID, time.Time) (map[circle.DeviceID]time.Time, error) {
+			return nil, errTypo
+		}
 		if _, err := r.Run(fresh.ctx(), fresh.cfg); !errors.Is(err, errTypo) {
 			c.t.Fatal(err)
 		}

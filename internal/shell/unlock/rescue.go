@@ -68,6 +68,8 @@ type Rescued struct {
 	Log  *circle.Log  // all that those keepers have
 	// Standbys is never empty. It lacks any that serves and of which too few pieces came.
 	Standbys []Standby
+	// Ahead is how far their clocks are ahead of this machine's.
+	Ahead time.Duration
 }
 
 // A Standby is one whose share the machine has been given.
@@ -97,7 +99,11 @@ func (r Rescue) Run(ctx context.Context) (*Rescued, error) {
 		return nil, err
 	}
 	for a := (&attempt{Rescue: r}); ; {
-		if rescued, err := a.run(ctx); !errors.Is(err, errNewList) {
+		rescued, err := a.run(ctx)
+		if err == nil {
+			rescued.Ahead = a.keepersAhead(ctx)
+		}
+		if !errors.Is(err, errNewList) {
 			return rescued, err
 		}
 	}

@@ -64,6 +64,7 @@ var kinds = []Message{
 	&Outdated{},
 	&Drain{},
 	&Lodge{}, &Rescue{}, &Awaiting{}, &Rescued{}, &ListRescues{}, &Rescues{}, &ApproveRescue{}, &ListStandbys{}, &Standbys{},
+	&Clock{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -97,6 +97,12 @@ type StandbyPiece struct {
 	Lodged share.Time // as in Standby
 }
 
+// Clock is a hello that asks a hub for its time, and the answer. Hubs of 0.4.0 refuse it.
+type Clock struct {
+	_   struct{} `cbor:",toarray"`
+	Now share.Time
+}
+
 // ListRescues is a helpdesk's call for the requests that a hub holds for a user. Rescues answers it.
 type ListRescues struct {
 	_    struct{} `cbor:",toarray"`
