@@ -611,11 +611,8 @@ func TestARescueGetsADepositWhoseRecipientsAreAllLost(t *testing.T) {
 			w.lose(n...)
 			m, _ := w.rescue()
 			w.pass(days)
-			if w.work(m); days < 7 {
-				m.wantFile("film", film)
-			} else {
-				m.wantAbsent("film", fs.ErrNotExist)
-			}
+			w.work(m)
+			m.wantFile("film", film)
 		})
 	}
 }

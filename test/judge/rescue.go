@@ -44,10 +44,10 @@ func (j *judge) attempts(r trace.Rescue) (round int, entered bool) {
 func stolen(r trace.Rescue, c *trace.Change) bool { return c.Node == r.Of && c.Start > r.Before }
 
 // inheritance checks that the new machine has what the lost device had, unless another had changed it unseen.
-// With no member left to supply it, a file that was not kept may go.
+// With no member left to supply it, a file that was neither kept nor left in the depot may go.
 func (j *judge) inheritance(r trace.Rescue, round int) {
 	for _, had := range r.Had {
-		kept := had.Sum != "" && had.Size <= largestKept
+		kept := had.Sum != "" && (had.Size <= largestKept || j.leftInDepot(r, had))
 		got := func(f trace.Listed) bool { return f.Path == had.Path && (!kept || f.Sum == had.Sum) }
 		changed := func(c *trace.Change) bool {
 			return c.Round == round && c.Node != r.Of && c.Node != r.Node && c.Old.Path == had.Path && (had.Sum == "" || c.Old == had.Item)
@@ -57,6 +57,18 @@ func (j *judge) inheritance(r trace.Rescue, round int) {
 			j.fail(notRescued, round, "%s lacks %v, of %d bytes, which %s had", r.Node, had.Item, had.Size, r.Of)
 		}
 	}
+}
+
+// leftInDepot reports whether the lost device had deposited a file for members that were lost without having run since.
+func (j *judge) leftInDepot(r trace.Rescue, had trace.Listed) bool {
+	asked := r.Attempts[0].Start
+	return r.Alone && slices.ContainsFunc(j.atPath[had.Path], func(c *trace.Change) bool {
+		mayCollect := func(node string) bool {
+			m := j.standing(node, c.Start)
+			return node != r.Of && node != r.Node && m.Kind != "" && !out(m) && !j.down(node, c.Start, asked)
+		}
+		return c.Node == r.Of && c.New == had.Item && c.DepositedAt != 0 && !slices.ContainsFunc(j.nodes, mayCollect) && !j.depotsLost(c, asked)
+	})
 }
 
 // extras checks that it has nothing that the lost device had replaced in time, or was given too late.

@@ -42,7 +42,12 @@ var tooLarge = rescue(func(r *trace.Rescue) { r.Had[0].Size = largestKept + 1 })
 
 var alone = rescue(func(r *trace.Rescue) { r.Alone = true })
 
+// c has deposited a large file for a and b, which are off until the rescue.
+var strandedFilm = all(rescued, withDepots, outage(1300, 1700, "stop", []string{"a", "b"}, nil), changes(1400, "c", trace.Saved, none, draft), deposited,
+	rescue(func(r *trace.Rescue) { r.Had = listing(draft) }), tooLarge, alone, gets(trace.Item{Path: draft.Path}))
+
 var rescueFaults = []fault{
+	{"a deposited file goes with the last member", notRescued, strandedFilm},
 	{"a small file goes with the last member", notRescued, all(rescuedEmpty, alone)},
 	{"the phrase and an approval are refused", rescueFailed, rescueRefused},
 	{"an approval is enough", rescuedUnasked, all(rescued, attempts(1590, trace.Attempt{Approved: true}, ok))},
@@ -59,6 +64,7 @@ var rescueFaults = []fault{
 }
 
 var rescueExcuses = []excuse{
+	{"it was never deposited", notRescued, strandedFilm, last(func(c *trace.Change) { c.DepositedAt = 0 })},
 	{"no member is left to supply it", notRescued, all(rescuedEmpty, tooLarge), alone},
 	{"it was interrupted", rescueFailed, rescueRefused, rescue(func(r *trace.Rescue) { r.Attempts[1].Interrupted = true })},
 	{"another member had deleted it", notRescued, rescuedEmpty, changes(1400, "b", trace.Saved, note, none)},

@@ -92,7 +92,7 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 	// It may first wait for a frozen hub. Its count of files to fetch is no guide, and stays while a hub is down.
 	r.awaitQuiet(fresh, longerThanPassing)
 	c := r.newClient(fresh, 20)
-	x.Got = c.readAll(r.listAll(fresh), func(e row) bool { return e.Local || e.Size < tooLargeToKeep })
+	x.Got = c.readAll(r.listAll(fresh), func(e row) bool { return e.Local || e.Size < tooLargeToKeep || allLost })
 	if allLost {
 		r.restoreHubs()
 		r.join(r.newMachine(), fresh)

@@ -42,7 +42,7 @@ func (a *account) follow() {
 		capacity, beyond := d.capacity(now)
 		room := capacity - (d.used.Load() - a.used)
 		b.Inventories = min(b.Inventories, max(rounded(room/4), 1))
-		room -= b.InventoryBytes()
+		room -= b.InventoryBytes() + b.StrandedBytes()
 		quota = min(allowed, max(rounded(room), 1)) // Zero would say that it is off.
 		b.Headroom = max(0, min(allowed, rounded(room+beyond))-quota)
 	}

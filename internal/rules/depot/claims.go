@@ -127,6 +127,7 @@ func (e *entry) spread(s standing, by int) {
 
 // rank brings an entry's claims up to date. A note takes no room.
 func (b *Book) rank(e *entry) {
+	b.countStranded(e)
 	was, ranked := e.standing, e.ranked
 	e.standing, e.ranked = standing{}, !e.gone && !e.note
 	b.unsigned -= e.unsigned

@@ -192,8 +192,10 @@ func (c *Collector) read(b *Book, l *parcel.Listing) {
 func (b *Book) needs(theirs *parcel.Entry) bool {
 	e := b.parcels[theirs.ID]
 	switch {
-	case theirs.Damaged || theirs.Gone:
+	case theirs.Damaged:
 		return false
+	case theirs.Gone:
+		return (e == nil || e.damaged) && b.mayBeStranded(theirs)
 	case e == nil || e.damaged:
 		return true
 	case theirs.Marks.Inventory:

@@ -298,7 +298,7 @@ func (c *Conversation) owesListing(b *Book) bool {
 }
 
 func (c *Conversation) list(b *Book) *parcel.Listing {
-	l := &parcel.Listing{Quota: b.quota, Used: b.used - b.loose, Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
+	l := &parcel.Listing{Quota: b.quota, Used: max(0, b.used-b.loose-b.stranded.bytes), Partial: b.Partial, Short: b.Short, Reset: b.floor > max(c.seq, c.resetAt)}
 	if !c.listed && !c.paging {
 		c.seq, l.Reset = c.hello.Cursor.Seq, !b.remembers(c.hello.Cursor)
 		c.listedFrom = c.seq

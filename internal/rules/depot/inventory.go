@@ -55,9 +55,9 @@ func (b *Book) seriesBy(device circle.DeviceID) []*series {
 	return slices.DeleteFunc(slices.Clone(b.series), func(s *series) bool { return s.first.depositor != device || s.first.left() })
 }
 
-// ordinaryWeight leaves out the inventories, so that they keep no deposit out.
+// ordinaryWeight leaves out the inventories and stranded parcels, so that they keep no deposit out.
 func (b *Book) ordinaryWeight() int64 {
-	weight := b.weight
+	weight := b.weight - min(b.stranded.weight, b.maxWeight())
 	for _, s := range b.series {
 		weight -= s.weight
 	}

@@ -30,33 +30,6 @@ func (b *Book) followStandbys() {
 	}
 }
 
-// mayServeRescue reports whether a removal has left nobody to collect a parcel, though a rescued machine may ask for its chunks by their ids.
-func (b *Book) mayServeRescue(e *entry) bool {
-	return len(b.series) > 0 && len(b.log.Serving()) > 0 && !e.gone && !e.note && !e.marks.Inventory && !e.awaited() && e.copies() < 2
-}
-
-// dropSparingChunks leaves them loose, with those of its bases. So they stay for LooseTime, unless their room is needed.
-func (b *Book) dropSparingChunks(first *entry) {
-	var spared []*chunk
-	met := map[*entry]bool{}
-	for todo := []*entry{first}; len(todo) > 0; todo = todo[1:] {
-		if e := todo[0]; !met[e] && (e == first || e.gone) {
-			met[e], spared, todo = true, append(spared, e.chunks...), append(todo, e.bases...)
-		}
-	}
-	for _, c := range spared {
-		b.useChunk(c, 1)
-	}
-	b.drop(first)
-	for _, c := range spared {
-		if b.useChunk(c, -1); c.users == 0 {
-			c.time = b.now
-			c.loosen(b.unknown())
-			b.recordChunk(c)
-		}
-	}
-}
-
 // noteStandbys excuses those that no longer serve, and reports whether that has changed anything.
 func (b *Book) noteStandbys(e *entry) (changed bool) {
 	for i := range e.holders {

@@ -27,6 +27,7 @@ func (b *Book) sizes(r request, quota int64) (size, limit int64) {
 	}
 	size = sharedSize(quota)
 	taken := b.lent(quota, func(s standing) bool { return s.sealed }) // A removal has left these with one copy.
+	taken += max(0, b.stranded.bytes-max(2*quota, DefaultQuota))      // Or one eviction after another could fill the disk.
 	switch {
 	case !r.marked && !r.bulk: // A device of 0.3.1 has no room of its own.
 		size = quota + b.Headroom

@@ -41,7 +41,7 @@ func (w *world) restart(m *Memory) *Memory {
 	w.runs++
 	next := m.Copy(w.runs)
 	old, loaded := m.book, next.book
-	if !reflect.DeepEqual(old.Snapshot(), loaded.Snapshot()) || old.used != loaded.used || old.weight != loaded.weight || old.seq != loaded.seq {
+	if !reflect.DeepEqual(old.Snapshot(), loaded.Snapshot()) || old.used != loaded.used || old.weight != loaded.weight || old.seq != loaded.seq || old.stranded != loaded.stranded {
 		w.Fatalf("used, weight and seq were %d, %d, %d, and are %d, %d, %d", old.used, old.weight, old.seq, loaded.used, loaded.weight, loaded.seq)
 	}
 	var stored int64
