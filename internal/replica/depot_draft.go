@@ -117,20 +117,6 @@ func (s *DepotSession) worthBringing(v *folder.Version) bool {
 	return r.brings(v)
 }
 
-// awaitSealing is called while someone waits for a receipt to be deposited, or more.
-func (r *Replica) awaitSealing(t *Receipt, level Level) {
-	d, dots := &r.depot, r.archive.firm.Pending()
-	if t.barrier == nil {
-		dots = dots.Intersect(t.left[level])
-	}
-	if d.expected && !d.awaited.Includes(dots) {
-		d.awaited = d.awaited.Union(dots).Intersect(r.archive.firm.Pending())
-		if s := d.session; s != nil && len(s.drafted) > 0 {
-			d.stir()
-		}
-	}
-}
-
 // slow returns the unsettled saves that later changes are not to follow: drafts, files that go in parts, and the large
 // ones that wait while all of those together would not fit. With no depot in reach it goes by the room last heard of.
 func (r *Replica) slow() causal.Set {
@@ -153,7 +139,8 @@ func (r *Replica) slow() causal.Set {
 	if len(d.burden.Dots) == 0 {
 		return nil
 	}
-	d.burden.Keep(pending.Minus(r.elsewhere().Content).Minus(d.memory.Placed), tree.Past.Union(tree.Stubs))
+	placed, _ := r.placed()
+	d.burden.Keep(pending.Minus(placed.Content).Minus(d.memory.Placed), tree.Past.Union(tree.Stubs))
 	return d.burden.Slow(d.memory.Room, r.inParts())
 }
 
@@ -166,7 +153,11 @@ func (r *Replica) isHeavy(v *folder.Version) bool {
 func (r *Replica) onlyRenames(v *folder.Version) bool {
 	return slices.ContainsFunc(v.Replaces, func(ref causal.Ref) bool {
 		old := r.archive.tree.Named(ref)
-		return old != nil && old.Content == v.Content && (r.depot.memory.Placed.Has(old.Dot) || r.elsewhere().Content.Has(old.Dot))
+		if old == nil || old.Content != v.Content {
+			return false
+		}
+		placed, _ := r.placed()
+		return r.depot.memory.Placed.Has(old.Dot) || placed.Content.Has(old.Dot)
 	})
 }
 

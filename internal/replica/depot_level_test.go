@@ -48,14 +48,14 @@ func TestAMemberThatHasNotReportedCountsForNothing(t *testing.T) {
 	replacement.wantFile("docs/earlier", earlier)
 }
 
-func TestADifferenceIsDepositedOnlyWithItsBase(t *testing.T) {
+func TestADifferenceIsDepositedOnlyWithItsRest(t *testing.T) {
 	w, n := newTown(t, "laptop", "desktop")
 	laptop, desktop, data := n[0], n[1], random(3<<20)
 	w.depot.SetQuota(1 << 20)
 	w.together(laptop, desktop, func() { laptop.put("big", data) })
 	data = slices.Concat(data, random(10))
-	if w.visit(laptop, func() { laptop.put("big", data) }); laptop.Status().Deposited != 1 {
-		t.Fatal("the difference is not deposited")
+	if w.visit(laptop, func() { laptop.put("big", data) }); laptop.Status().Deposited != 0 {
+		t.Fatal("the difference alone counts as deposited")
 	}
 	desktop.erase("store")
 	desktop.ExpectDepot(true)

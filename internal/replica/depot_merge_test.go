@@ -43,6 +43,7 @@ func TestMergedEditsStillNeedOnlyWhatTheSpareHas(t *testing.T) {
 	laptop, data := n[0], random(2<<20)
 	w.visit(laptop, func() { laptop.put("log", data) })
 	w.sit(n[1], n[2], laptop)
+	laptop.SetMetered(true) // Only the differences go.
 	edit := func(i int) {
 		data = slices.Clone(data)
 		copy(data[i*30_000:], random(3000))

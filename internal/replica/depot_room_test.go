@@ -149,7 +149,7 @@ func TestAnEditGoesWithoutTheBaseThatOnlyASpareLacks(t *testing.T) {
 	if l := w.visit(laptop, func() { save = laptop.put("f", data) }); l.up > 200<<10 {
 		t.Fatalf("the edit cost %d bytes", l.up)
 	}
-	laptop.wantLevel(save, Deposited, true)
+	laptop.wantLevel(save, Deposited, false)
 	w.sit(n[1], n[2], laptop, n[2], laptop, n[2])
 	n[1].wantFile("f", data)
 	n[2].wantFile("f", data)

@@ -179,8 +179,8 @@ func (s *DepotSession) reviewRefusal() {
 // explain tells a depot that is too full for some contents from one that could never take one of them whole.
 func (s *DepotSession) explain(unfit causal.Set) error {
 	listing, inParts := &s.r.depot.listing, s.r.inParts()
-	for _, d := range unfit.Take(step) {
-		if s.needs[d].bytes > listing.MostSealed() || inParts.Has(d) {
+	for _, d := range unfit.Minus(s.stock.Differences).Take(step) {
+		if s.outgrows(d) || inParts.Has(d) {
 			return &TooLarge{d, listing.Quota, s.r.takersOf(d)}
 		}
 	}

@@ -56,6 +56,7 @@ func (r *Replica) SetMetered(on bool) {
 		r.catchUp.publishChanges()
 		r.reconnect()
 		r.cache.soon()
+		r.depot.reconsider()
 		r.clock.Signal(Membership)
 	}
 }

@@ -63,6 +63,7 @@ func TestASaveByRenamingDepositsItsChangedChunks(t *testing.T) {
 	for _, how := range []string{"in reach", "later", "restarted"} {
 		t.Run(how, func(t *testing.T) {
 			w, laptop, desktop, edited := editApart(t)
+			w.depot.SetQuota(smallDepot)
 			steps := []func(){func() { laptop.putLike("f", "temp", edited) }, func() { laptop.move("temp", "f") }}
 			for how != "in reach" && len(steps) > 0 {
 				pop(&steps)()

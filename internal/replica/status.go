@@ -162,6 +162,7 @@ func (r *Replica) status() Status {
 	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
 	s.Depot.Waiting = r.backlog(thin.Minus(deposited).Minus(arriving))
+	s.Depot.Differences = r.differencesAmong(thin.Minus(deposited))
 	s.Headway = Headway{r.sending(s.Depot.Waiting), r.fetching(incoming)}
 	s.Inventory = r.inventoryStatus()
 	s.Traces = maps.Clone(r.depot.traces)

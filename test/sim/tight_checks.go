@@ -20,7 +20,7 @@ import (
 // This file has the checks of a depot that is short of room. A failure starts with its check's number.
 //
 //  1. The depot drops nothing that only one device has had, unless it yields.
-//  2. A small save is deposited, unless its author's own room is full.
+//  2. A small save is deposited, unless its author's own room is full, or it follows an edit whose rest waits for a command.
 //  3. The devices reach one folder by turns.
 //  4. No sitting lacks a file that it has when the schedule is played again without the spare.
 //  5. After three months with no save, only notes and checkpoints are deposited.
@@ -164,7 +164,7 @@ func (r *rota) checkTaken(refused bool) {
 	}
 	r.crowded = r.crowded || own > r.quota/32-8<<10
 	for _, s := range r.on.proc.waiting {
-		if s.deposit != nil || s.text == nil || len(s.text.removals) > 0 || !strings.HasPrefix(s.path, hidden("new")) {
+		if s.deposit != nil || s.text == nil || len(s.text.removals) > 0 || !strings.HasPrefix(s.path, hidden("new")) || s.followsADifference(r.quota) {
 			continue
 		}
 		if size := len(s.text.data); size <= tiny && !r.crowded {
@@ -173,6 +173,17 @@ func (r *rota) checkTaken(refused bool) {
 			r.fail(Durable, "9: %v is kept out of the depot by what is worth less", s)
 		}
 	}
+}
+
+// followsADifference reports whether s's program has earlier changed a part of a file that is too large to go
+// whole unasked, and that change is neither deposited nor synced. Check 8 still requires that s arrives.
+func (s *save) followsADifference(quota int) bool {
+	for before := s.follows; before != nil; before = before.follows {
+		if t := before.text; t != nil && t.from != nil && len(t.data) > quota/16 && before.deposit == nil && before.holders == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *rota) sizeOf(s *parcel.Sealed) int {

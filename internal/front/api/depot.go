@@ -72,6 +72,18 @@ func (s *Status) depotObstacles(known device.Safety) []string {
 	return nil
 }
 
+// differencesOnly says where the edits stand of which the depot has only a part.
+func differencesOnly(d replica.Differences) []string {
+	if d.Count == 0 {
+		return nil
+	}
+	advice := "`lockbox sync --wait deposited` sends the rest."
+	if d.Unfit {
+		advice = "The depot is too small for the rest, so switch that device on."
+	}
+	return []string{"The depot has only what has changed in " + text.Files(d.Count, d.Paths) + ", which another device completes if it still has the earlier version. " + advice}
+}
+
 // NotHereYet words a count of changes that a device knows of only by way of the depot.
 func NotHereYet(changes int) string {
 	return "Not here yet: " + text.Count(changes, "change") + ", which the depot cannot supply until another device has been on."

@@ -215,7 +215,7 @@ func (s *Status) obstacles(known device.Safety) (problems []string) {
 	if known.Refusing {
 		problems = append(problems, "This device's disk is full: nothing new is saved or fetched until you free some space.")
 	}
-	return slices.Concat(problems, s.mountProblems, s.depotObstacles(known))
+	return slices.Concat(problems, s.mountProblems, s.depotObstacles(known), differencesOnly(known.Depot.Differences))
 }
 
 // listedUnsaved bounds Status.Unsaved.

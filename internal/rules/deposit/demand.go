@@ -57,11 +57,12 @@ func (l *Listing) basesFor(id circle.DeviceID, among, done causal.Set) (bases ca
 	return bases
 }
 
-// Tiers divides what may take the shared room by its worth, the highest first: what has one copy, and then
-// the copies for each member, the last caller first. It sorts the demands so.
-func Tiers(demands []Demand, due, scarce causal.Set) (tiers []causal.Set) {
+// Tiers divides what may take the shared room by its worth, the highest first: what has one copy, the rest
+// of the differences, and then the copies for each member, the last caller first. It sorts the demands so.
+func Tiers(demands []Demand, due causal.Set, s *Stock) (tiers []causal.Set) {
 	slices.SortStableFunc(demands, func(a, b Demand) int { return cmp.Compare(b.Called, a.Called) })
-	tiers, due = []causal.Set{due.Intersect(scarce)}, due.Minus(scarce)
+	scarce := due.Intersect(s.Scarce)
+	tiers, due = []causal.Set{scarce.Minus(s.Differences), scarce.Intersect(s.Differences)}, due.Minus(scarce)
 	for _, d := range demands {
 		for _, some := range [...]causal.Set{d.Urged, d.Asked, d.Shared} {
 			tiers, due = append(tiers, due.Intersect(some)), due.Minus(some)

@@ -9,24 +9,31 @@ import (
 
 // Elsewhere returns what would be left without this device: what its peers have reported, and what
 // they can collect. A peer that has not reported counts for nothing, and a difference only with its
-// base. files has the versions that give a file its bytes, and void the parcels whose bases may be gone.
-func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set, void []*Item) (all Goods) {
-	var whole, bases, unnamed causal.Set
+// base. files has the versions that give a file its bytes.
+//
+// differences has the part of that content which needs such a base. Its holder may free that.
+func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set) (all Goods, differences causal.Set) {
+	var whole, bases, unnamed, own causal.Set
 	for _, p := range peers {
 		c := l.KeptFor(p.ID)
 		all.Add(Goods{Headers: p.Headers, Content: p.Content})
 		all.Add(c.Goods)
 		whole, bases, unnamed = whole.Union(p.Content).Union(c.Complete), bases.Union(c.bases), unnamed.Union(c.unnamed)
+		differences, own = differences.Union(c.differences), own.Union(c.own)
 	}
-	if len(void) == 0 && all.Content.Includes(bases) && whole.Includes(unnamed.Intersect(files)) {
-		return all
+	if len(differences) > 0 {
+		differences = differences.Minus(whole).Minus(own).Minus(unnamed.Minus(files))
 	}
-	isVoid := make(map[*Item]bool, len(void))
-	for _, it := range void {
-		isVoid[it] = true
+	if !all.Content.Includes(bases) || !whole.Includes(unnamed.Intersect(files)) {
+		all.Content = l.builtOn(whole, peers, files)
 	}
+	return all, differences.Intersect(all.Content)
+}
+
+// builtOn adds to some contents all that the parcels can make of them.
+func (l *Listing) builtOn(whole causal.Set, peers []*copies.Report, files causal.Set) causal.Set {
 	differences := slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool {
-		return isVoid[it] || !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, kept}, it) })
+		return !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, kept}, it) })
 	})
 	for before := 0; before != len(differences); {
 		before = len(differences)
@@ -41,21 +48,5 @@ func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set, void []*It
 			return true
 		})
 	}
-	all.Content = whole
-	return all
+	return whole
 }
-
-func (l *Listing) noteDifference(it *Item) {
-	if it.Label != nil && it.Depositor == l.self && len(it.Label.Bases()) > 0 {
-		l.differences = append(l.differences, it)
-	}
-}
-
-// Differences returns this device's parcels that rest on bases. The caller must not change the list.
-func (l *Listing) Differences() []*Item {
-	l.differences = withoutGone(l.differences)
-	return l.differences
-}
-
-// Unlisted reports whether the depot has taken the parcel, and may yet list others that it took before.
-func (it *Item) Unlisted() bool { return it.unlisted }

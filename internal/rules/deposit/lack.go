@@ -51,8 +51,10 @@ type Stock struct {
 	Bodies, Thin, Lone causal.Set
 	// Unshared has the headers and checkpoints that no member has reported.
 	Unshared Goods
-	// OnlyHere has the headers and contents that are not Elsewhere.
+	// OnlyHere has the headers and contents that are not sure to be Elsewhere.
 	OnlyHere Goods
+	// Differences has those of these contents of which the depot has what has changed, unless a member has found that too little.
+	Differences causal.Set
 	// Scarce has the contents that no other member has reported, and Held all that are here, replaced or not.
 	Scarce, Held causal.Set
 	// Spent has the contents that have been seen in the depot, and are no longer there.

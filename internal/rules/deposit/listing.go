@@ -74,6 +74,8 @@ type Cover struct {
 	Complete causal.Set
 	// bases has what the others rest on, and unnamed those whose labels do not say.
 	bases, unnamed causal.Set
+	// differences has those whose labels do, and own the ones among them that the member itself has deposited.
+	differences, own causal.Set
 }
 
 // A claimant is the member of a Cover, and says which parcels count.
@@ -104,8 +106,8 @@ type Listing struct {
 	log   *circle.Log
 	items []*Item // the oldest first
 	byID  map[parcel.ID]*Item
-	// parts and differences are in the same order, and have some that have gone.
-	parts, differences []*Item
+	// parts is in the same order, and has some that have gone.
+	parts []*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
 	// restored is set once the stored labels have been found, and forgotten has those that are to be deleted.
@@ -197,7 +199,6 @@ func (l *Listing) put(e parcel.Entry) *Item {
 		delete(l.sent, e.ID)
 		l.byID[e.ID], l.items = it, append(l.items, it)
 		l.notePart(it)
-		l.noteDifference(it)
 	}
 	was := *it
 	it.Entry, it.unconfirmed, it.unlisted = e, false, false
@@ -225,7 +226,6 @@ func (l *Listing) Read(it *Item, label *Label) {
 		it.guest = l.self
 	}
 	l.notePart(it)
-	l.noteDifference(it)
 	l.judge(it)
 	l.count(it)
 }
@@ -297,6 +297,10 @@ func (l *Listing) add(c *Cover, who claimant, it *Item) {
 		c.Complete.AddAll(it.Label.Whole.Minus(it.Label.Partial))
 		if bases := it.Label.Bases(); len(bases) > 0 {
 			c.bases.AddAll(bases)
+			c.differences.AddAll(it.Label.Partial.Minus(bases))
+			if who.id == it.Depositor {
+				c.own.AddAll(it.Label.Whole)
+			}
 		} else {
 			c.unnamed.AddAll(it.Label.Partial)
 		}

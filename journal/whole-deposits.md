@@ -1,0 +1,28 @@
+# An edit is deposited whole
+
+## The problem
+
+0.4.0 called an edit deposited once the depot had its difference from a member's copy. The member had to guess which of its old versions an unread deposit might need. Two releases each added more evidence to that guess, and [nine scripts](bugs/deposited-edit-rests-on-a-copy-that-is-freed.md) still lost an edit.
+
+## The options
+
+| Option | Result |
+|---|---|
+| The holder keeps a base until it has durable proof | It does not help an author that builds on a version which is freed already, nor a holder that is put back from a backup. |
+| Send the whole file at once | An edit of 20 MB did not arrive when the lid closed after 2 s at 10 Mbit/s. |
+| **Send the difference, then the rest, up to 64 MiB or a sixteenth of the quota** | Chosen. The edit arrives as soon as it did, and is called deposited later. |
+
+## The details
+
+**Which later edits need no rest?** One that builds on a parcel with all of the earlier version, since the depot keeps that parcel's chunks for it. The prototype remembered those edits in memory, so each restart made them differences again, and a large one lost its verdict.
+A new mark in the label was the next idea. Neither is needed: such a content can be had from the depot alone, so the label leaves it out of `Partial`. That is true for a reader of any release.
+
+**Only on a parcel that no member has reported.** Otherwise a spare in a drawer would keep a chain of all earlier differences at the worth of the newest. After a collection the next edit lists all of its chunks, and the depot says which it lacks.
+
+**A difference does not wait for the rest of the edit before it.** In the prototype the second save waited until all of the first had left, and so would not have arrived if the lid had closed then.
+
+**Rests have a tier of their own,** after the files of which the depot has nothing. They never go in parts, unless a member has said that the difference is too little.
+
+**What follows a difference.** A program's next save follows its edit, and so is not called deposited until the rest has gone. Leaving the edit out of that order, as drafts are, would get the verdict sooner, but an index could then show without its data. The order stays. A wait has the rests sent of all that it follows.
+
+**Who asks for a rest.** Every command waits for `synced` by default, and looks at "deposited" only to word its failure. So the wait alone cannot be the sign, or each `put` would send gigabytes. `--wait deposited` says so itself.
