@@ -13,10 +13,10 @@
 **Left.** The mount finds a source among the files that the writing program has open. `tar` in a pipe and `rsync` have none there.
 
 - For a part of an export no fix can exist. Two runs give the mount the same calls, names and bytes: one brings `d/own.env` from an export, and the other from a directory where nothing ignores it. The second must sync. The only mark that would travel is in the name, and an export that renames `.env` restores no project. An extended attribute is dropped by both programs by default.
-- For a whole export one can: the list arrives too, and young files could wait for it as they do for rules. But it is itself ignored, and rules come only from synced files. That is not built, and [stays open](../../test/known/testdata/export-brought-back-sends-ignored-files.py).
+- For a whole export one can: the list arrives too, and young files could wait for it as they do for rules. But it is itself ignored, and rules come only from synced files. That was not built.
 
 A model that did not write the first point has read it, and agrees.
 
-**Test.** `TestAnExportThatIsBroughtBackSendsNothingThatWasIgnored`.
+**Test.** `TestAnExportWithTrueNamesIsBroughtBackByPutOrCp`.
 
 That was [closed by marking the names](export-sends-ignored-files-by-tar-or-after-links.md).

@@ -13,20 +13,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// holdSeconds is how long the holder waits for Erase, before it exits by itself.
-const holdSeconds = 10
+// orders are all that the holder reads. The assembly knows their layout.
+type orders struct {
+	flags      uintptr
+	parent     *unix.PollFd
+	path       *byte
+	argv, envp **byte
+}
 
-// cloneAndSleep starts a process that shares this one's memory, and returns its id or a
-// negated errno. The child uses no stack: it sleeps for the time given, and exits.
+// cloneAndWatch starts a process that shares this one's memory, and returns its id or a negated errno. The child uses
+// no stack. It waits for its parent to end. Then it leaves the memory with a stopped child of its own, and calls execve.
 //
 //go:noescape
-func cloneAndSleep(flags uintptr, span *unix.Timespec) int
+func cloneAndWatch(o *orders) int
 
-var holdTime = unix.Timespec{Sec: holdSeconds}
+// given keeps the orders from being collected.
+var given *orders
 
-// Hold keeps the process's memory from being freed by its next execve, and returns the
-// id of the child that holds it. The child also has a copy of each open descriptor.
+// Hold keeps the process's memory from being freed by its next execve, and returns the id of the child that holds it.
+// The child also has a copy of each open descriptor. It waits for Erase however long that takes. If this process ends
+// first, the child starts the program again, whose FinishExit erases the memory.
 func Hold() (pid int, err error) {
+	self, err := unix.PidfdOpen(os.Getpid(), 0)
+	if err != nil {
+		return 0, err
+	}
+	defer unix.Close(self) //nolint:errcheck // The child has its own.
+	text := func(s string) *byte { return &append([]byte(s), 0)[0] }
+	list := func(s string) **byte { return &[]*byte{text(s), nil}[0] }
+	o := &orders{
+		flags: unix.CLONE_VM | uintptr(unix.SIGCHLD), parent: &unix.PollFd{Fd: int32(self), Events: unix.POLLIN},
+		path: text(program), argv: list(os.Args[0]), envp: list(exitNote(orphan, 0)),
+	}
+	given = o
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	// The child inherits the runtime's signal handlers, and must never run one.
@@ -37,7 +56,7 @@ func Hold() (pid int, err error) {
 	if err := unix.PthreadSigmask(unix.SIG_SETMASK, &all, &before); err != nil {
 		return 0, err
 	}
-	pid = cloneAndSleep(unix.CLONE_VM|uintptr(unix.SIGCHLD), &holdTime)
+	pid = cloneAndWatch(o)
 	_ = unix.PthreadSigmask(unix.SIG_SETMASK, &before, nil) // It has just worked.
 	if pid < 0 {
 		return 0, unix.Errno(-pid)

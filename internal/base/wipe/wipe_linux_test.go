@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"regexp"
@@ -19,6 +20,17 @@ import (
 const stage = "WIPE_TEST_STAGE"
 
 var kept []byte
+
+func TestMain(m *testing.M) {
+	if os.Getenv(exitVar) != "" { // A holder has started this image, and the test is to see what it has left.
+		orphan, _ := syscall.Wait4(-1, nil, syscall.WUNTRACED, nil)
+		fmt.Println(orphan)
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		_ = syscall.Kill(orphan, syscall.SIGCONT) // It stops again, for FinishExit.
+	}
+	FinishExit()
+	os.Exit(m.Run())
+}
 
 func secret() []byte { sum := sha256.Sum256([]byte("secret")); return sum[:] }
 
@@ -66,6 +78,33 @@ func TestTheOldImageIsZeroed(t *testing.T) {
 			t.Fatalf("the holder is still there: %v", err)
 		}
 		fmt.Println("zeroed")
+	}
+}
+
+func TestMemoryIsZeroedThoughItsProcessIsKilledBeforeThat(t *testing.T) {
+	if os.Getenv(stage) != "" {
+		kept = secret()
+		if _, err := Hold(); err != nil {
+			t.Fatal(err)
+		}
+		t.Fatal(syscall.Kill(os.Getpid(), syscall.SIGKILL))
+	}
+	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env = []string{stage + "=-1"}
+	in, _ := cmd.StdinPipe()
+	out, _ := cmd.StdoutPipe()
+	var orphan int
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	defer cmd.Wait() //nolint:errcheck // It is killed.
+	if _, err := fmt.Fscan(out, &orphan); err != nil || !holds(t, orphan) {
+		t.Fatalf("nothing has kept the memory: %v", err)
+	}
+	// The orphan has the other end of the pipe, until Erase has zeroed it and ended it.
+	_ = in.Close()
+	if _, err := io.Copy(io.Discard, out); err != nil || syscall.Kill(orphan, 0) == nil {
+		t.Fatalf("the orphan is still there: %v", err)
 	}
 }
 

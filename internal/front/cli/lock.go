@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -21,6 +22,9 @@ func (lockCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	s, err := client.ForRelease("").Lock(ctx)
 	if err != nil {
 		return err
+	}
+	if len(s.Problems) > 0 {
+		return errors.New(s.Verdict + " " + strings.Join(s.Problems, " "))
 	}
 	return e.result(s, func() { e.printf("%s", s.Verdict) })
 }

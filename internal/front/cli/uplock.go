@@ -52,6 +52,8 @@ type lockNote struct {
 	Claim  uintptr // the descriptor that keeps any other `up` out of the home, or 0
 	Holder int     // the process that holds the old image's memory, or 0
 	Sleep  sleepNote
+	// Unerased says why the memory that held the keys has not been zeroed, if it has not.
+	Unerased string
 }
 
 func (n lockNote) environ() []string {
@@ -189,6 +191,7 @@ func (l *lifetime) eraseOldImage() {
 		return
 	}
 	if err := wipe.Erase(l.note.Holder); err != nil {
+		l.note.Unerased = err.Error()
 		l.cfg.Logger.Warn("the memory that held the keys was freed without being zeroed", "error", err)
 	}
 }
@@ -250,7 +253,9 @@ func (l *lifetime) restart() error {
 		return nil
 	}
 	var err error
-	if note.Holder, err = wipe.Hold(); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+	note.Holder, err = wipe.Hold()
+	if err != nil && err != errors.ErrUnsupported { //nolint:errorlint // An old kernel's ENOSYS is that too.
+		note.Unerased = err.Error()
 		l.cfg.Logger.Warn("the memory that holds the keys will be freed without being zeroed", "error", err)
 	}
 	return fmt.Errorf("stopped, since the program could not start again as a locked device: %w", restart(note, socket, l.claim, delay))
@@ -346,6 +351,9 @@ func (l *lifetime) stayLocked(serve serveFunc, refusal *unlock.Refusal) error {
 			s.State, s.Verdict = api.StateLocking, "Locking."
 		} else if refusal := waiting.Load(); refusal != nil {
 			s.Verdict, s.HubError = text.Safe("Locked, and still asking the hubs: "+refusal.Error()+"."), refusal.Error()
+		}
+		if note.Unerased != "" {
+			s.Problems = append(s.Problems, "The memory that held the keys was freed without being zeroed ("+note.Unerased+"): switch the machine off to clear it.")
 		}
 		s.OfflineUntil, s.Credential = home.OfflineUntil(), service.Credential(os.Getenv(identity.UnlockFileVar))
 		return s

@@ -75,6 +75,14 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 		hooks.Changed()
 	}
 	var overdue <-chan time.Time
+	sleep := func() {
+		hooks.Sleep(warning(ctx, bus, delay, &limit))
+		_ = delay.Close()
+		overdue = time.After(wakeLimit)
+	}
+	if isPreparing(ctx, bus) { // The signal came too early for this program.
+		sleep()
+	}
 	for {
 		sleeps, restarted := false, false
 		select {
@@ -91,9 +99,7 @@ func follow(ctx context.Context, bus *dbus.Conn, why string, hooks Hooks, return
 			}
 		}
 		if sleeps {
-			hooks.Sleep(warning(ctx, bus, delay, &limit))
-			_ = delay.Close()
-			overdue = time.After(wakeLimit)
+			sleep()
 			continue
 		}
 		hooks.Wake()
@@ -129,6 +135,12 @@ func property(ctx context.Context, bus *dbus.Conn, name string) any {
 	var value dbus.Variant
 	_ = bus.Object(logind, logindPath).CallWithContext(ctx, busName+".Properties.Get", 0, logindManager, name).Store(&value) // Then it stays empty.
 	return value.Value()
+}
+
+func isPreparing(ctx context.Context, bus *dbus.Conn) bool {
+	ctx, cancel := context.WithTimeout(ctx, answerLimit)
+	defer cancel()
+	return property(ctx, bus, "PreparingForSleep") == true
 }
 
 // programsBusy leaves out other users' programs, which cannot enter the mount. NetworkManager is one, and waits for this one.

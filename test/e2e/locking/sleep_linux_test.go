@@ -63,3 +63,19 @@ func TestAServerIsUnlockedWithTheSecretThatSystemdGaveIt(t *testing.T) {
 		n.Stop()
 	}
 }
+
+func TestAnUnlockThatEndsAfterASleepIsAnnouncedLocksAgain(t *testing.T) {
+	t.Parallel()
+	need(t, "dbus-daemon")
+	o := newOffice(t, 1)
+	logind := o.Logind()
+	o.laptop.Stop()
+	o.laptop.Env = append(o.laptop.Env, logind.Env)
+	o.laptop.Up()
+	o.laptop.Run("lock")
+	logind.Announce(true)
+	o.laptop.Try(nil, "unlock")
+	o.laptop.Await("is locked for the sleep", func(s api.Status) bool {
+		return s.State == api.StateLocked && strings.Contains(s.Verdict, "went to sleep")
+	})
+}
