@@ -94,7 +94,9 @@ func (t *tokens) redeem(ctx context.Context, grant signon.Grant) (signon.Tokens,
 		return signon.Tokens{}, err
 	}
 	given, err := grant.Redeem(oidc.ClientContext(ctx, t.client), verifier.provider, t.ClientID, t.Secret)
-	if err != nil {
+	if errors.Is(err, signon.ErrNoAnswer) {
+		return given, fmt.Errorf("%w: %w", errProvider, err)
+	} else if err != nil {
 		return given, fmt.Errorf("%w: %w", errToken, err)
 	}
 	return given, nil

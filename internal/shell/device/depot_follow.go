@@ -30,7 +30,7 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 	for ctx.Err() == nil {
 		select {
 		case <-c.attached:
-			movedAt, c.astray = time.Now(), !c.isAttached(keeper)
+			movedAt, c.astray, c.overtaken = time.Now(), !c.isAttached(keeper), true
 		case <-again:
 		case <-back:
 			if wait := max(time.Until(time.Unix(0, l.usedAt.Load()).Add(quietDepot)), c.lagging.left(c.hub.Attached())); wait > 0 {

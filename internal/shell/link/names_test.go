@@ -1,13 +1,16 @@
 package link
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net"
+	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,30 +27,49 @@ func TestTheFirstResolverToAnswerWins(t *testing.T) {
 	}
 	silent, slow := answer{10 * time.Second, unknown}, answer{2 * serverLead, nil}
 	for name, c := range map[string]struct {
-		answers []answer // the system's, and then each server's
+		answers []answer      // the system's, and then each server's
+		lost    time.Duration // for how long questions are lost
 		want    answer
 	}{
-		"all is well":           {[]answer{{time.Millisecond, nil}}, answer{time.Millisecond, nil}},
-		"the name is unknown":   {[]answer{{time.Millisecond, unknown}}, answer{time.Millisecond, unknown}},
-		"a server is silent":    {[]answer{silent, silent, {}}, answer{resolverLead + serverLead, nil}},
-		"and the next is slow":  {[]answer{silent, silent, slow, silent}, answer{resolverLead + serverLead + slow.after, nil}},
-		"two are silent":        {[]answer{silent, silent, silent, {}}, answer{resolverLead + 2*serverLead, nil}},
-		"only the system knows": {[]answer{{2 * time.Second, nil}, {0, unknown}, {0, unknown}, {0, unknown}}, answer{2 * time.Second, nil}},
+		"all is well":           {[]answer{{time.Millisecond, nil}}, 0, answer{time.Millisecond, nil}},
+		"the name is unknown":   {[]answer{{time.Millisecond, unknown}}, 0, answer{time.Millisecond, unknown}},
+		"a server is silent":    {[]answer{silent, silent, {}}, 0, answer{resolverLead + serverLead, nil}},
+		"and the next is slow":  {[]answer{silent, silent, slow, silent}, 0, answer{resolverLead + serverLead + slow.after, nil}},
+		"two are silent":        {[]answer{silent, silent, silent, {}}, 0, answer{resolverLead + 2*serverLead, nil}},
+		"only the system knows": {[]answer{{2 * time.Second, nil}, {0, unknown}, {0, unknown}, {0, unknown}}, 0, answer{2 * time.Second, nil}},
+		"the network is late":   {[]answer{silent, {}}, 5 * serverLead, answer{resolverLead + 5*serverLead, nil}},
 	} {
 		bubble.Test(t, func(t *testing.T) {
-			var started atomic.Int32
 			began := time.Now()
-			_, err := withResolvers(t.Context(), func(ctx context.Context, _ *net.Resolver, claim func() bool) (bool, error) {
-				a := c.answers[started.Add(1)-1]
-				if !pace.Sleep(ctx, a.after) || a.err == nil && !claim() {
-					return false, errOvertaken
+			_, err := withResolvers(t.Context(), func(ctx context.Context, r *net.Resolver) ([]netip.Addr, error) {
+				nth := 0
+				for r != net.DefaultResolver && nth < len(c.answers) {
+					nth++
+					if _, err := r.Dial(ctx, "none", strconv.Itoa(nth)); !errors.Is(err, errOtherServer) {
+						break
+					}
 				}
-				return true, a.err
+				a := silent
+				if nth < len(c.answers) && time.Since(began) >= c.lost {
+					a = c.answers[nth]
+				}
+				pace.Sleep(ctx, a.after)
+				return nil, cmp.Or(ctx.Err(), a.err)
 			})
 			if got := (answer{time.Since(began), err}); got != c.want {
 				t.Errorf("%s: got %v", name, got)
 			}
 		})
+	}
+}
+
+func TestEveryAddressIsKeptAndTheFamiliesTakeTurns(t *testing.T) {
+	var ips []netip.Addr
+	for _, text := range strings.Fields("::a ::b ::c ::d ::ffff:10.0.0.1 10.0.0.2") {
+		ips = append(ips, netip.MustParseAddr(text))
+	}
+	if got := fmt.Sprint(alternate(ips)); got != "[::a 10.0.0.1 ::b 10.0.0.2 ::c ::d]" {
+		t.Error(got)
 	}
 }
 

@@ -122,11 +122,7 @@ func Reach(ctx context.Context, network Network, addr string, prove Prover) (*tl
 	lead, endLead := context.WithCancel(ctx)
 	proxied := make(chan *tls.Conn)
 	go func() {
-		var conn *tls.Conn
-		raw, err := tunnel(ctx, network, proxy, addr)
-		if err == nil {
-			conn, err = prove(ctx, raw)
-		}
+		conn, err := tunnel(ctx, network, proxy, addr, prove)
 		if err == nil {
 			cancel()
 		} else {
@@ -166,17 +162,23 @@ func dialBriefly(ctx context.Context, network Network, addr string) (net.Conn, e
 	return network.Dial(ctx, addr)
 }
 
-// tunnel asks a proxy for a connection to addr.
-func tunnel(ctx context.Context, network Network, proxy *url.URL, addr string) (net.Conn, error) {
+// tunnel asks a proxy for a connection to addr, and proves that.
+func tunnel(ctx context.Context, network Network, proxy *url.URL, addr string, prove Prover) (*tls.Conn, error) {
 	if err := accountOf(proxy).barred(); err != nil {
 		return nil, err
 	}
-	port := map[string]string{"http": "80", "https": "443"}[proxy.Scheme]
-	raw, err := dialBriefly(ctx, network, net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), port)))
+	at := net.JoinHostPort(proxy.Hostname(), cmp.Or(proxy.Port(), map[string]string{"http": "80", "https": "443"}[proxy.Scheme]))
+	raw, err := dialBriefly(ctx, network, at)
 	if err != nil {
 		return nil, err
 	}
-	return accountOf(proxy).try(ctx, raw, func(ctx context.Context) (net.Conn, error) { return askProxy(ctx, raw, proxy, addr) })
+	return Prove(ctx, network, at, raw, func(ctx context.Context, raw net.Conn) (*tls.Conn, error) {
+		conn, err := accountOf(proxy).try(ctx, raw, func(ctx context.Context) (net.Conn, error) { return askProxy(ctx, raw, proxy, addr) })
+		if err != nil {
+			return nil, err
+		}
+		return prove(ctx, conn)
+	})
 }
 
 // askProxy closes raw if it fails.
@@ -218,12 +220,14 @@ func connect(conn net.Conn, proxy *url.URL, addr string) error {
 
 // judge returns the error in a proxy's answer to CONNECT, and notes what it says of the password.
 func judge(proxy *url.URL, answer *http.Response) error {
-	switch answer.StatusCode {
-	case http.StatusOK:
+	switch code := answer.StatusCode; {
+	case code/100 == 2:
 		accountOf(proxy).accept()
 		return nil
-	case http.StatusProxyAuthRequired:
+	case code == http.StatusProxyAuthRequired:
 		return accountOf(proxy).refuse(refusal(answer.Header.Values("Proxy-Authenticate"), proxy.User != nil))
+	case code == http.StatusUnauthorized && proxy.User != nil: // as tinyproxy says it
+		return accountOf(proxy).refuse(errors.New("it refuses the user and password in HTTPS_PROXY (401)"))
 	}
 	return fmt.Errorf("it answered %d %s", answer.StatusCode, http.StatusText(answer.StatusCode))
 }

@@ -19,15 +19,20 @@ var passwordWaits = []time.Duration{2 * time.Minute, time.Hour, 12 * time.Hour}
 // refuses before it connects, so a later answer is most likely about the server.
 const verdictWait = 3 * time.Second
 
+// acceptedFor is how long an accepted password is sent by any number of callers at once. It may be changed at any time.
+const acceptedFor = time.Second
+
 // accounts has a *proxyAccount for each setting that this process has used.
 var accounts sync.Map
 
 // A proxyAccount is what a proxy has said of one user and password. It is nil if there are none.
 type proxyAccount struct {
 	turn chan struct{} // full while a password that is not known to be right is being tried
+	// spare is a second turn, for one that was right when last tried. The first may have gone to a server that is down.
+	spare chan struct{}
 
 	mu       sync.Mutex
-	accepted bool
+	accepted time.Time // zero unless the last answer was a yes
 	refusals int
 	refusal  error
 	until    time.Time
@@ -37,7 +42,7 @@ func accountOf(proxy *url.URL) *proxyAccount {
 	if proxy == nil || proxy.User == nil {
 		return nil
 	}
-	a, _ := accounts.LoadOrStore(proxy.String(), &proxyAccount{turn: make(chan struct{}, 1)})
+	a, _ := accounts.LoadOrStore(proxy.String(), &proxyAccount{turn: make(chan struct{}, 1), spare: make(chan struct{}, 1)})
 	return a.(*proxyAccount)
 }
 
@@ -54,11 +59,13 @@ func (a *proxyAccount) barred() error {
 	return nil
 }
 
-func (a *proxyAccount) isAccepted() bool {
+func (a *proxyAccount) acceptedAt() time.Time {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.accepted
 }
+
+func (a *proxyAccount) isAccepted() bool { return time.Since(a.acceptedAt()) < acceptedFor }
 
 func (a *proxyAccount) accept() {
 	if a == nil {
@@ -66,7 +73,7 @@ func (a *proxyAccount) accept() {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.accepted, a.refusals, a.until = true, 0, time.Time{}
+	a.accepted, a.refusals, a.until = time.Now().Round(0), 0, time.Time{} // Time asleep counts.
 }
 
 // refuse begins a wait, unless a request that was sent at the same time has.
@@ -77,7 +84,7 @@ func (a *proxyAccount) refuse(why error) error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if now := time.Now(); !now.Before(a.until) {
-		a.accepted, a.until = false, now.Add(passwordWaits[min(a.refusals, len(passwordWaits)-1)])
+		a.accepted, a.until = time.Time{}, now.Add(passwordWaits[min(a.refusals, len(passwordWaits)-1)])
 		a.refusal = fmt.Errorf("%w. To keep the account from being locked, they are now seldom tried: correct them, and restart", why)
 		a.refusals++
 	}
@@ -122,20 +129,28 @@ func (a *proxyAccount) try(ctx context.Context, raw net.Conn, ask func(context.C
 }
 
 func (a *proxyAccount) takeTurn(ctx context.Context) (end func()) {
+	spare := a.spare
+	if a.acceptedAt().IsZero() {
+		spare = nil
+	}
 	select {
 	case a.turn <- struct{}{}:
 		return func() { <-a.turn }
+	case spare <- struct{}{}:
+		return func() { <-spare }
 	case <-time.After(verdictWait):
 	case <-ctx.Done():
 	}
 	return func() {}
 }
 
-// SpareProxyPassword keeps an HTTP client from repeating a password that its proxy has refused.
-func SpareProxyPassword(t *http.Transport) {
-	choose := t.Proxy
+// UseProxy has an HTTP client go through the proxy that devices use, and not repeat a password which that has refused.
+func UseProxy(t *http.Transport) {
 	t.Proxy = func(r *http.Request) (*url.URL, error) {
-		proxy, err := choose(r)
+		if r.URL.Scheme != "https" {
+			return http.ProxyFromEnvironment(r)
+		}
+		proxy, err := Internet{}.Proxy(r.URL.Host)
 		return proxy, cmp.Or(err, accountOf(proxy).barred())
 	}
 	t.OnProxyConnectResponse = func(_ context.Context, proxy *url.URL, _ *http.Request, answer *http.Response) error {

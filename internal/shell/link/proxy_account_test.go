@@ -17,20 +17,19 @@ import (
 	"testing"
 	"time"
 
-	"lockbox/internal/base/must"
 	"lockbox/test/bubble"
 )
 
 // A firm has a proxy that takes a second to answer, and counts the passwords that it refuses.
 type firm struct {
 	Network
-	setting         string
+	setting, status string
 	direct, refuses atomic.Bool
 	wrong           atomic.Int32
 }
 
 func newFirm() *firm {
-	o := &firm{setting: "ann:" + rand.Text() + "@proxy:3128"}
+	o := &firm{setting: "ann:" + rand.Text() + "@proxy:3128", status: "407"}
 	o.refuses.Store(true)
 	return o
 }
@@ -52,7 +51,7 @@ func (o *firm) Dial(_ context.Context, addr string) (net.Conn, error) {
 		answer := "HTTP/1.1 200 OK\r\n\r\n"
 		if o.refuses.Load() {
 			o.wrong.Add(1)
-			answer = "HTTP/1.1 407 Who\r\nProxy-Authenticate: Basic\r\n\r\n"
+			answer = "HTTP/1.1 " + o.status + " Who\r\nProxy-Authenticate: Basic\r\n\r\n"
 		}
 		time.Sleep(time.Second)
 		_, _ = io.WriteString(far, answer)
@@ -93,6 +92,23 @@ func TestARefusedProxyPasswordIsSeldomTriedAgain(t *testing.T) {
 	}
 }
 
+func TestAPasswordThatHasBeenChangedIsNotTriedByAWholeBurst(t *testing.T) {
+	for _, status := range []string{"407", "401"} {
+		bubble.Test(t, func(t *testing.T) {
+			o := newFirm()
+			o.status = status
+			o.refuses.Store(false)
+			if err := o.call(time.Second); err != nil {
+				t.Fatal(err)
+			}
+			o.refuses.Store(true)
+			if o.call(time.Minute) == nil || o.wrong.Load() > 2 {
+				t.Errorf("with %s it was tried %d times", status, o.wrong.Load())
+			}
+		})
+	}
+}
+
 func TestAProxyIsUsedAgainAfterItsOutageOrWithANewPassword(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		o := newFirm()
@@ -122,8 +138,10 @@ func TestAWebClientDoesNotRepeatARefusedPassword(t *testing.T) {
 		w.WriteHeader(http.StatusProxyAuthRequired)
 	}))
 	defer proxy.Close()
-	transport := &http.Transport{Proxy: http.ProxyURL(must.Get(parseProxy("ann:" + rand.Text() + "@" + proxy.Listener.Addr().String())))}
-	SpareProxyPassword(transport)
+	t.Setenv("HTTPS_PROXY", `http://CORP\ann:#/`+rand.Text()+"@"+proxy.Listener.Addr().String())
+	t.Setenv("NO_PROXY", "none.invalid")
+	transport := &http.Transport{}
+	UseProxy(transport)
 	for range 5 {
 		if _, err := (&http.Client{Transport: transport}).Get("https://bucket.invalid"); err == nil || !strings.Contains(err.Error(), "407") { //nolint:bodyclose // There is none.
 			t.Fatalf("got %v", err)

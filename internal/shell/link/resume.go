@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +22,9 @@ import (
 
 // ticketsKept is for each server. A device opens up to three connections to one at a time.
 const ticketsKept = 4
+
+// padding is names of no protocol. They make a resumed hello fill a segment, as a first one does, so that Prove finds a narrow path.
+var padding = slices.Repeat([]string{strings.Repeat("-", 255)}, 3)
 
 // ErrStaleTicket means that a server would not resume. Its tickets are forgotten, so another dial may succeed.
 var ErrStaleTicket = errors.New("the server no longer takes this client's tickets")
@@ -83,7 +87,7 @@ func (t *Tickets) offer(cfg *tls.Config, server [32]byte) *ticketUse {
 		return err
 	}
 	if use.taken != nil {
-		cfg.CurvePreferences = []tls.CurveID{tls.CurveP256}
+		cfg.CurvePreferences, cfg.NextProtos = []tls.CurveID{tls.CurveP256}, append(cfg.NextProtos, padding...)
 	}
 	return use
 }

@@ -101,3 +101,18 @@ func TestAClientOutlastsTheMostHolds(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAResumedHelloFillsASegment(t *testing.T) {
+	var tickets Tickets
+	_, _ = visit(t, &tickets, resumer(t, 2))
+	var size int
+	_, _ = visit(t, &tickets, func(raw net.Conn) (*tls.Conn, [32]byte, error) {
+		var header [5]byte
+		_, err := io.ReadFull(raw, header[:])
+		size = int(header[3])<<8 | int(header[4])
+		return nil, [32]byte{}, errors.Join(io.EOF, err, raw.Close())
+	})
+	if size < usualSegment {
+		t.Errorf("a hello of %d bytes passes a path that the connection's data would not", size)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -83,15 +84,56 @@ func (g Grant) config(provider *oidc.Provider, clientID string) *oauth2.Config {
 // Redeem asks the provider for the tokens. The secret may be empty.
 func (g Grant) Redeem(ctx context.Context, provider *oidc.Provider, clientID, secret string) (Tokens, error) {
 	config := g.config(provider, clientID)
-	if config.ClientSecret = secret; secret == "" {
-		config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	config.ClientSecret = secret
+	var tokens *oauth2.Token
+	var err error
+	for _, config.Endpoint.AuthStyle = range authStyles(provider, secret) {
+		tokens, err = config.Exchange(ctx, g.Code, oauth2.VerifierOption(g.Verifier))
+		if refusal, ok := errors.AsType[*oauth2.RetrieveError](err); !ok || refusal.ErrorCode != "invalid_client" {
+			break // The provider may have used the code.
+		}
 	}
-	tokens, err := config.Exchange(ctx, g.Code, oauth2.VerifierOption(g.Verifier))
 	if err != nil {
-		return Tokens{}, fmt.Errorf("the identity provider gave no token: %.300s", text.Safe(err.Error()))
+		return Tokens{}, fmt.Errorf("the identity provider gave no token: %w", withoutQuotes(err, secret))
 	}
 	id, _ := tokens.Extra("id_token").(string) // The server refuses an empty one.
 	return Tokens{ID: id, Access: tokens.AccessToken}, nil
+}
+
+// authStyles says where a provider may take a secret. One that has both ways may allow each client only one.
+func authStyles(provider *oidc.Provider, secret string) []oauth2.AuthStyle {
+	var described struct {
+		Methods []string `json:"token_endpoint_auth_methods_supported"`
+	}
+	_ = provider.Claims(&described) // It need not say.
+	inHeader, inBody := slices.Contains(described.Methods, "client_secret_basic"), slices.Contains(described.Methods, "client_secret_post")
+	switch {
+	case secret == "", inBody && !inHeader:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInParams}
+	case inHeader && !inBody:
+		return []oauth2.AuthStyle{oauth2.AuthStyleInHeader}
+	}
+	return []oauth2.AuthStyle{oauth2.AuthStyleInHeader, oauth2.AuthStyleInParams}
+}
+
+// ErrNoAnswer means that the provider has neither given tokens nor refused them.
+var ErrNoAnswer = errors.New("it is down, or its answer cannot be read")
+
+// standardErrors are those of RFC 6749, section 5.2.
+var standardErrors = []string{"invalid_request", "invalid_client", "invalid_grant", "unauthorized_client", "unsupported_grant_type", "invalid_scope"}
+
+// withoutQuotes keeps nothing of the answer to a request that had a secret, since it may quote that in any encoding.
+func withoutQuotes(err error, secret string) error {
+	refusal, answered := errors.AsType[*oauth2.RetrieveError](err)
+	switch {
+	case secret == "":
+		return fmt.Errorf("%.300s", text.Safe(err.Error()))
+	case !answered || refusal.Response.StatusCode >= http.StatusInternalServerError:
+		return ErrNoAnswer
+	case slices.Contains(standardErrors, refusal.ErrorCode):
+		return fmt.Errorf("it answered %d %s", refusal.Response.StatusCode, refusal.ErrorCode)
+	}
+	return fmt.Errorf("it answered %d", refusal.Response.StatusCode)
 }
 
 // awaitRedirect returns the query of the first request that has the state, and closes the listener.

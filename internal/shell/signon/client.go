@@ -28,7 +28,7 @@ const (
 // NewHTTPClient returns a client that follows no redirect, which could send a token elsewhere.
 func NewHTTPClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	link.SpareProxyPassword(transport)
+	link.UseProxy(transport)
 	return &http.Client{Transport: transport, Timeout: callWait, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 }
 

@@ -35,6 +35,8 @@ type Config struct {
 	Circle circle.ID
 	Sign   ed25519.PrivateKey
 	KEM    hpke.PrivateKey
+	// Standbys get no wraps. A segment in which 0.3.1 has made some for one is stale, whatever its epoch.
+	Standbys []circle.Device
 }
 
 // Shelf is not safe for concurrent use.
@@ -54,7 +56,7 @@ type Shelf struct {
 
 type segment struct {
 	num uint32
-	// epoch is zero if its table is unreadable.
+	// epoch is zero if its table is unreadable, or names a standby.
 	epoch circle.Epoch
 	// tried is the last epoch in which it has been through a Blanking, and blanked the last in which that
 	// has left no wrap for a removed device.
@@ -91,7 +93,10 @@ func Open(cfg Config) (*Shelf, error) {
 		if ok && (table.Sender != circle.IDOf(cfg.Sign) || table.Circle != cfg.Circle) {
 			return nil, fmt.Errorf("segment %d belongs to another device: move store/ away, and this device refills from its peers", num)
 		}
-		g.epoch, s.segments = table.Epoch, append(s.segments, g)
+		if !slices.ContainsFunc(cfg.Standbys, func(d circle.Device) bool { return slices.Contains(table.Recipients, d.ID) }) {
+			g.epoch = table.Epoch
+		}
+		s.segments = append(s.segments, g)
 	}
 	return s, nil
 }

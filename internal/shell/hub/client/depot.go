@@ -167,39 +167,8 @@ func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pip
 	return pipe, err
 }
 
-type pipeDial func(context.Context) (*wire.Pipe, error)
+type pipeDial = pace.Try[*wire.Pipe]
 
-// firstPipe starts each dial once the one before has failed or had its lead. It returns the
-// first pipe, or the last dial's error, once all have returned.
 func firstPipe(ctx context.Context, lead time.Duration, dials ...pipeDial) (*wire.Pipe, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	} else if len(dials) == 1 {
-		return dials[0](ctx)
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	leading, endLead := context.WithTimeout(ctx, lead)
-	defer endLead()
-	early := make(chan *wire.Pipe)
-	go func() {
-		pipe, err := dials[0](ctx)
-		if err == nil {
-			cancel()
-		}
-		endLead()
-		early <- pipe
-	}()
-	<-leading.Done()
-	late, err := firstPipe(ctx, lead, dials[1:]...)
-	if err == nil {
-		cancel()
-	}
-	pipe := <-early
-	if pipe == nil {
-		return late, err
-	} else if late != nil {
-		late.Reset()
-	}
-	return pipe, nil
+	return pace.First(ctx, lead, (*wire.Pipe).Reset, dials...)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"slices"
 	"strconv"
 	"time"
 
@@ -108,7 +107,7 @@ func (c *Client) HearDatagram(datagram []byte) {
 	}
 }
 
-// resolve returns a hub's first address of each family.
+// resolve returns a hub's addresses.
 func resolve(ctx context.Context, addr string) (places []netip.AddrPort, err error) {
 	host, service, _ := net.SplitHostPort(addr) // The port is then empty.
 	port, err := strconv.ParseUint(service, 10, 16)
@@ -117,9 +116,7 @@ func resolve(ctx context.Context, addr string) (places []netip.AddrPort, err err
 	}
 	ips, err := link.Lookup(ctx, host)
 	for _, ip := range ips {
-		if ip = ip.Unmap(); !slices.ContainsFunc(places, func(p netip.AddrPort) bool { return p.Addr().Is4() == ip.Is4() }) {
-			places = append(places, netip.AddrPortFrom(ip, uint16(port)))
-		}
+		places = append(places, netip.AddrPortFrom(ip, uint16(port)))
 	}
 	return places, err
 }

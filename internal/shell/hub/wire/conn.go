@@ -165,6 +165,7 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 		hints = []string{Express}
 	case *Attach:
 		hints = []string{AliasOf(hello.Circle, circle.IDOf(d.key)).hint()}
+		ctx = link.WithLeastPackets(ctx) // It carries little, and evictions must pass any path, however that changes.
 	}
 	if ctx.Value(optionalKey{}) != nil {
 		hints = append(hints, Optional)
