@@ -62,11 +62,12 @@ func (j *judge) hasOldKey(a *trace.Audit, members map[string]string) bool {
 // convergence finds two members that had different logs at a time when they had
 // reached each other for a minute, and nobody had changed the circle.
 func (j *judge) convergence() {
-	reported := map[[2]string]bool{}
+	j.slowEvictions()
+	reported, logless := map[[2]string]bool{}, j.logless()
 	for i, a := range j.Sightings {
 		for _, b := range j.Sightings[:i] {
 			from, to, pair := max(a.End, b.End), min(a.Until, b.Until), [2]string{min(a.Node, b.Node), max(a.Node, b.Node)}
-			if a.Log == b.Log || from >= to || reported[pair] {
+			if a.Log == b.Log || from >= to || reported[pair] || logless[a.Node] && isBlank(a) || logless[b.Node] && isBlank(b) {
 				continue
 			}
 			// Calm ends at an edge or with a log, so just before those are the times to try.
@@ -77,6 +78,35 @@ func (j *judge) convergence() {
 					break
 				}
 			}
+		}
+	}
+}
+
+// isBlank reports whether a node said that its log has no record.
+func isBlank(s trace.Sighting) bool { return s.Log != "" && len(s.Members)+len(s.Evicted) == 0 }
+
+// logless finds the members that had no log after a minute in reach of each hub, though some keeper had kept its disk.
+func (j *judge) logless() map[string]bool {
+	const keepers = 3
+	found := map[string]bool{}
+	for _, s := range j.Sightings {
+		if !isBlank(s) || found[s.Node] {
+			continue
+		}
+		wiped := slices.DeleteFunc(slices.Clone(j.Hubs), func(hub string) bool { return j.wiped(hub, 0, s.Until) == nil })
+		if due := j.metHubs(s.Node, s.End, agreeWithin); len(wiped) < min(keepers, len(j.Hubs)) && due < s.Until && j.member(s.Node, due) {
+			found[s.Node] = true
+			j.fail(noLog, s.Round, "%s had none from %v to %v", s.Node, s.End, s.Until)
+		}
+	}
+	return found
+}
+
+// slowEvictions bounds how long an eviction is under way. The other rules hold hubs to it only from its end.
+func (j *judge) slowEvictions() {
+	for _, m := range j.Memberships {
+		if m.By == trace.Admin && m.Kind == trace.Evict && m.End > m.Start+agreeWithin && j.metHubs(trace.Admin, m.Start, agreeWithin) < m.End {
+			j.fail(slowEviction, m.Round, "that of %s was due at %v, and accepted at %v", m.Node, m.Start, m.End)
 		}
 	}
 }

@@ -78,7 +78,7 @@ func (j *judge) inDepot(c *trace.Change, until time.Duration) bool {
 	removal := j.removal(c.Node, c.Start)
 	return slices.ContainsFunc(others, func(node string) bool {
 		asked := func(r trace.Recovery) bool {
-			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= until
+			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= until && !r.StillHeld
 		}
 		return j.counted(c.Node, node, c.Start) && (removal == nil || removal.Start > until || slices.ContainsFunc(j.Recoveries, asked))
 	})
@@ -143,7 +143,9 @@ func (j *judge) collected(r trace.Read, c *trace.Change) bool {
 		return false
 	}
 	waiting := trace.Span{Round: c.Round, Start: c.Start, End: c.DepositedAt}
-	recovered := func(s trace.Recovery) bool { return s.Node == r.Node && s.Of == c.Node && s.End < r.Start }
+	recovered := func(s trace.Recovery) bool {
+		return s.Node == r.Node && s.Of == c.Node && s.End < r.Start && !s.StillHeld
+	}
 	return j.inDepot(c, r.End) && (j.member(c.Node, r.End) || slices.ContainsFunc(j.Recoveries, recovered)) &&
 		!slices.ContainsFunc(j.peers(c.Call), func(peer string) bool { return j.mayReach(c.Node, peer, waiting) })
 }

@@ -143,6 +143,8 @@ var faults = slices.Concat(sceneFaults, depotFaults, roomFaults, rescueFaults, [
 
 	{"slow agreement", slowAgreement, func(t *trace.Trace) { t.Audits[1].Agreed = 61 * second }},
 	{"a member hears after 70 s", slowAgreement, hearsAt(1570)},
+	{"a member has no log for 70 s", noLog, blankUntil(2170)},
+	{"an eviction is accepted after 70 s", slowEviction, acceptedAfter(70)},
 	{"two logs", logsDiffer, says(func(r *trace.Answers) { r.Records = []string{"fork"} })},
 	{"two digests", logsDiffer, shows(func(v *trace.View) { v.Log = "other" })},
 	{"the evicted stays", wrongMembers, shows(func(v *trace.View) { v.Members["c"] = "c" })},
@@ -289,6 +291,10 @@ var excuses = slices.Concat(sceneExcuses, depotExcuses, roomExcuses, rescueExcus
 	{"its writer was lost", notAsLeft, noteGone, emptied(1400, "a")},
 	{"another device changed it", notAsLeft, noteGone, changes(1050, "b", trace.Saved, none, redrafted)},
 
+	{"a log comes within a minute", noLog, blankUntil(2170), blankUntil(2155)},
+	{"a hub was out of its reach", noLog, blankUntil(2170), cut(2090, 2120, "b", "hub1")},
+	{"every hub had been emptied", noLog, blankUntil(2170), all(emptied(2000, "hub1"), emptied(2000, "hub2"))},
+	{"the admin was cut off", slowEviction, acceptedAfter(70), cut(1690, 1720, trace.Admin, "hub1")},
 	{"it hears within a minute", slowAgreement, hearsAt(1570), hearsAt(1555)},
 	{"it was out of reach", slowAgreement, hearsAt(1570), cut(1490, 1520, "b", "a")},
 	{"there was another step", slowAgreement, hearsAt(1570), step(1530, trace.Try, "c", "a")},

@@ -200,6 +200,18 @@ func sees(at time.Duration, node string, members []string) doctor {
 	return func(t *trace.Trace) { t.Sightings = append(t.Sightings, sighting(at, node, members)) }
 }
 
+// blankUntil has b start with no log at 2,100 s.
+func blankUntil(at time.Duration) doctor {
+	return func(t *trace.Trace) {
+		t.Sightings = []trace.Sighting{{Span: span(2100), Node: "b", Log: "none", Until: at * second}}
+	}
+}
+
+// acceptedAfter has the admin evict c again at 1,700 s.
+func acceptedAfter(took time.Duration) doctor {
+	return all(step(1700, trace.Evict, "c", trace.Admin), func(t *trace.Trace) { t.Memberships[len(t.Memberships)-1].End += took * second })
+}
+
 // hearsAt has b keep its old log until some time.
 func hearsAt(at time.Duration) doctor {
 	return func(t *trace.Trace) {

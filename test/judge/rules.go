@@ -67,6 +67,8 @@ var (
 	notAsLeft     = rule(Same, "a file is not as its only writer left it")
 
 	slowAgreement  = rule(Agreed, "logs differ for over a minute")
+	noLog          = rule(Agreed, "a device waits a minute for any log")
+	slowEviction   = rule(Agreed, "an admin's eviction takes over a minute to be accepted")
 	logsDiffer     = rule(Agreed, "members end with different logs")
 	wrongMembers   = rule(Agreed, "the members are not those expected")
 	evictionUndid  = rule(Agreed, "an eviction is undone")

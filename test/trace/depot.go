@@ -26,6 +26,8 @@ type Recovery struct {
 	Call
 	Of     string
 	Before time.Duration
+	// StillHeld says that no depot answered it, and that a search of the hubs' disks has since found such work waiting for it.
+	StillHeld bool `json:",omitempty"`
 }
 
 // A Crossing is one save that was too large for the quota, and the turns that its author and one

@@ -48,11 +48,7 @@ func ParseTable(b []byte) (*Table, error) {
 	if r.Byte() > format {
 		return nil, ErrNewerFormat
 	}
-	t := new(readTableStart(r))
-	for n := r.UpTo(maxRecipients); n > 0 && r.OK(); n-- {
-		t.Recipients = append(t.Recipients, circle.DeviceID(r.Fixed(32)))
-		t.encapsulations = append(t.encapsulations, r.Fixed(encapsulationSize))
-	}
+	t := new(readTable(r))
 	signature := r.Fixed(ed25519.SignatureSize)
 	if err := r.Finish(); err != nil {
 		return nil, fmt.Errorf("wrap table: %w", err)
@@ -63,15 +59,20 @@ func ParseTable(b []byte) (*Table, error) {
 	return t, nil
 }
 
-func readTableStart(r *compact.Reader) Table {
-	return Table{Circle: circle.ID(r.Fixed(32)), Epoch: circle.Epoch(r.Fixed(32)), Sender: circle.DeviceID(r.Fixed(32))}
+func readTable(r *compact.Reader) Table {
+	t := Table{Circle: circle.ID(r.Fixed(32)), Epoch: circle.Epoch(r.Fixed(32)), Sender: circle.DeviceID(r.Fixed(32))}
+	for n := r.UpTo(maxRecipients); n > 0 && r.OK(); n-- {
+		t.Recipients = append(t.Recipients, circle.DeviceID(r.Fixed(32)))
+		t.encapsulations = append(t.encapsulations, r.Fixed(encapsulationSize))
+	}
+	return t
 }
 
-// PeekTable returns the circle, epoch and sender that a table claims.
+// PeekTable returns what a table claims, and checks no signature. The result aliases b.
 func PeekTable(b []byte) Table {
 	r := compact.NewReader(b)
 	r.Byte()
-	return readTableStart(r)
+	return readTable(r)
 }
 
 // Matches reports whether t is for log's epoch and exactly its members.

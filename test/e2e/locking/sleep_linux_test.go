@@ -75,7 +75,5 @@ func TestAnUnlockThatEndsAfterASleepIsAnnouncedLocksAgain(t *testing.T) {
 	o.laptop.Run("lock")
 	logind.Announce(true)
 	o.laptop.Try(nil, "unlock")
-	o.laptop.Await("is locked for the sleep", func(s api.Status) bool {
-		return s.State == api.StateLocked && strings.Contains(s.Verdict, "went to sleep")
-	})
+	o.Eventually("it is locked for the sleep", func() error { return errUnless(o.laptop.Try(nil, "status").Stdout, "went to sleep") })
 }

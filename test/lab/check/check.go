@@ -43,6 +43,8 @@ type Verdict struct {
 	// Synced, Floor and Readable are of the timed saves; Other is of the rest.
 	Synced, Floor, Readable, Other []Wait
 	Seen, Rewrapped                []Wait
+	// Accepted is from when an admin's eviction was due until two hubs were known to have it.
+	Accepted []Wait
 	// Slow has the timed saves that took more than twice their floors.
 	Slow []SlowSave
 	// SeenInReach leaves out the members that were away at the time.
@@ -147,6 +149,7 @@ func (v *Verdict) add(part *Verdict) {
 	v.Readable = append(v.Readable, part.Readable...)
 	v.Other = append(v.Other, part.Other...)
 	v.SeenInReach = append(v.SeenInReach, part.SeenInReach...)
+	v.Accepted = append(v.Accepted, part.Accepted...)
 	v.Seen = append(v.Seen, part.Seen...)
 	v.Rewrapped = append(v.Rewrapped, part.Rewrapped...)
 	v.Healed = append(v.Healed, part.Healed...)

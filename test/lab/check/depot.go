@@ -14,12 +14,13 @@ func hubName(hub int) string { return fmt.Sprint(record.HubProcess, hub) }
 // hubDisks is what the searches of the hubs' homes found.
 type hubDisks struct {
 	slips     map[record.Hash][]*record.Event // by the key that they are for
+	awaited   map[[2]record.Hash]bool
 	plaintext []string
 	failures  []trace.Call
 }
 
 func searchHubs(shards []*record.Shard) *hubDisks {
-	h := &hubDisks{slips: map[record.Hash][]*record.Event{}}
+	h := &hubDisks{slips: map[record.Hash][]*record.Event{}, awaited: map[[2]record.Hash]bool{}}
 	for _, shard := range shards {
 		for _, e := range shard.Events {
 			if e.Kind != record.Searched {
@@ -27,6 +28,9 @@ func searchHubs(shards []*record.Shard) *hubDisks {
 			}
 			for _, key := range e.Recipients {
 				h.slips[key] = append(h.slips[key], e)
+			}
+			for _, keys := range e.Awaited {
+				h.awaited[keys] = true
 			}
 			if e.Final.Plaintext != "" {
 				h.plaintext = append(h.plaintext, hubName(e.Hub)+"/"+e.Final.Plaintext)
@@ -55,7 +59,7 @@ func (s *story) traceDepots(t *trace.Trace) {
 			s.TurnedAway++
 		case e.Kind == record.Recovered:
 			call := trace.Call{Span: span(e.Since, e.At), Node: s.Name(e.Slot), Detail: e.Err}
-			t.Recoveries = append(t.Recoveries, trace.Recovery{Call: call, Of: s.Name(e.Op), Before: s.Removed(e.Op)})
+			t.Recoveries = append(t.Recoveries, trace.Recovery{Call: call, Of: s.Name(e.Op), Before: s.Removed(e.Op), StillHeld: e.Miss && s.holds(e.Op, e.Slot)})
 			last[[2]int{e.Slot, e.Op}] = e
 		}
 	}
@@ -73,6 +77,21 @@ func (s *story) traceDepots(t *trace.Trace) {
 			s.SlipsLeft++
 		}
 	}
+}
+
+// holds reports whether a hub has ended with work of one device's that waits for another.
+func (s *story) holds(from, to int) bool {
+	keyOf := func(slot int) (key record.Hash) { // its last as a member, by its own account
+		for _, e := range s.devices[slot].logs {
+			for k, of := range e.Log.Members {
+				if of == slot {
+					key = k
+				}
+			}
+		}
+		return key
+	}
+	return s.disks.awaited[[2]record.Hash{keyOf(from), keyOf(to)}]
 }
 
 // traceAdmissions records who took the header of what will be the record's next change. A

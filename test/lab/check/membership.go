@@ -73,8 +73,15 @@ func (s *story) timeEvictions() {
 
 func (s *story) timeEviction(step plan.Step) {
 	at, done := s.stepped[step]
-	if !done {
+	if !done || step.By == plan.Admin { // An owner's device may be asleep when it is due.
 		at = step.At
+	}
+	if step.By == plan.Admin {
+		w := Wait{At: at, Took: Never, Circle: s.Index, Slot: plan.Admin, Op: -1}
+		if accepted, ok := s.accepted[step]; ok {
+			w.Took = accepted - at
+		}
+		s.Accepted = append(s.Accepted, w)
 	}
 	seen := Wait{At: at, Circle: s.Index, Op: -1}
 	rewrapped, inReach := seen, seen

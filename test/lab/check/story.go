@@ -23,8 +23,9 @@ type story struct {
 	devices []device
 	setup   []record.Hash
 	ops     []*operation
-	// stepped has the time of each membership step that was carried out.
-	stepped map[plan.Step]time.Duration
+	// stepped has the time of each membership step that was carried out, and accepted when
+	// the admin knew an eviction to be on two hubs.
+	stepped, accepted map[plan.Step]time.Duration
 	// members are the devices that end as members.
 	members []int
 	// unrecorded are the paths that a destroyed machine may have changed unheard.
@@ -94,7 +95,7 @@ func (s *story) judge(outside Outside) error {
 }
 
 func (s *story) index() error {
-	s.stepped = map[plan.Step]time.Duration{}
+	s.stepped, s.accepted = map[plan.Step]time.Duration{}, map[plan.Step]time.Duration{}
 	for _, op := range s.Circle.Ops() {
 		s.ops = append(s.ops, &operation{Op: op})
 	}
@@ -148,12 +149,16 @@ func (s *story) file(e *record.Event) error {
 		s.setup = e.Contents
 	case record.Refused:
 		s.Refusals++
-	case record.Stepped:
+	case record.Stepped, record.Accepted:
 		if e.Op < 0 || e.Op >= len(s.Steps) {
 			return fmt.Errorf("the plan has no step %d", e.Op)
 		}
-		if _, again := s.stepped[s.Steps[e.Op]]; !again && e.Err == "" {
-			s.stepped[s.Steps[e.Op]] = e.At
+		times := s.stepped
+		if e.Kind == record.Accepted {
+			times = s.accepted
+		}
+		if _, again := times[s.Steps[e.Op]]; !again && e.Err == "" {
+			times[s.Steps[e.Op]] = e.At
 		}
 	case record.Began, record.Read, record.Done, record.Saved, record.Deposited, record.Synced, record.Keyed:
 		if e.Op < s.Files || e.Op >= s.Files+len(s.ops) || s.op(e).Slot != e.Slot {

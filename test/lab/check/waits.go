@@ -37,6 +37,8 @@ func (s *story) timeSaves() {
 		synced := Never
 		if o.synced != nil {
 			synced = o.synced.At
+		} else if s.killedSince(o.Slot, o.Due) { // Nobody watches it after the kill.
+			synced = s.shownElsewhere(o)
 		}
 		var fsync time.Duration
 		if shard := s.devices[o.Slot].shard; shard != nil {
@@ -60,10 +62,21 @@ func (s *story) timeSaves() {
 		s.Synced = append(s.Synced, wait(synced))
 		s.Floor = append(s.Floor, wait(o.Due+floor))
 		s.Readable = append(s.Readable, wait(readable))
-		if o.saved() && synced != Never && synced-o.Due > 2*floor {
+		if o.saved() && o.synced != nil && synced-o.Due > 2*floor {
 			s.Slow = append(s.Slow, SlowSave{wait(synced), s.stages(o)})
 		}
 	}
+}
+
+// shownElsewhere returns when a save had both outlasted its device's run, and shown on another.
+func (s *story) shownElsewhere(o *operation) time.Duration {
+	first := Never
+	for slot := range s.devices {
+		if at, shown := s.devices[slot].shownAt(o); shown && slot != o.Slot {
+			first = min(first, at)
+		}
+	}
+	return max(first, s.devices[o.Slot].endOfLife(o.Due))
 }
 
 func (s *story) count(o *operation) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
@@ -26,20 +27,29 @@ func (l *life) recoverWork() {
 		if removed == plan.Never || !c.Certain(l.slot, c.End) {
 			continue
 		}
-		try := func(ctx context.Context) error { return l.recover(ctx, slot, l.clock.Zero().Add(removed)) }
+		var last error
+		try := func(ctx context.Context) error {
+			last = l.recover(ctx, slot, l.clock.Zero().Add(removed))
+			return last
+		}
 		note := func(at time.Duration, refusal string) {
-			l.record(record.Event{Kind: record.Recovered, Op: slot, Since: at, Err: refusal})
+			l.record(record.Event{Kind: record.Recovered, Op: slot, Since: at, Err: refusal, Miss: unanswered(last)})
 		}
 		if l.clock.Until(l.ctx, c.End+recoverAfter) {
-			ctx, cancel := context.WithTimeout(l.ctx, l.Workload.Settle.Time()/2)
-			stage.Attempt(ctx, l.clock, plan.Step{}, try, note)
-			cancel()
+			stage.Attempt(l.ctx, l.clock, plan.Step{}, try, note)
 		}
 	}
 }
 
 // recoverAfter gives the members that wake as the load ends some time to take that work unasked.
 const recoverAfter = 2 * raidPeriod
+
+var errUnseen = errors.New("its removal has not been seen here")
+
+// unanswered reports whether a recovery has failed before any depot could say what it holds.
+func unanswered(err error) bool {
+	return errors.Is(err, errUnseen) || errors.Is(err, replica.ErrNoDepot)
+}
 
 func (l *life) recover(ctx context.Context, slot int, before time.Time) error {
 	r, err := l.device(ctx)
@@ -48,7 +58,7 @@ func (l *life) recover(ctx context.Context, slot int, before time.Time) error {
 	}
 	d, known := named(r.Log(), l.circle.Name(slot))
 	if !known || r.Log().Live(d.ID) {
-		return errors.New("its removal has not been seen here")
+		return errUnseen
 	}
 	_, err = r.Replica().TakeLeft(ctx, d.ID, before)
 	return err

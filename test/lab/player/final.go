@@ -15,7 +15,14 @@ import (
 
 // standing says how near the device is to its end state.
 func (l *life) standing() stage.Standing {
-	standing := stage.Standing{Circle: l.circle.Index, Busy: l.busy.Load() > 0 || l.dead.Load(), AsPlanned: true}
+	standing := stage.Standing{Circle: l.circle.Index, AsPlanned: true}
+	busyIf := func(is bool, why string) {
+		if is && standing.Busy == "" {
+			standing.Busy = l.circle.Name(l.slot) + " " + why
+		}
+	}
+	busyIf(l.dead.Load(), "is down")
+	busyIf(l.busy.Load() > 0, "has an operation, a step or a recovery to finish")
 	r := l.current()
 	if r == nil || l.circle.Role(l.slot, l.circle.End) != plan.Member {
 		return standing
@@ -41,7 +48,13 @@ func (l *life) standing() stage.Standing {
 	standing.Digest = digest.Sum64() | 1
 	unclaimed := len(log.Evicted) > 0 && record.Hash(r.rewrapped.Load()) != log.Epoch
 	waiting := len(log.Members) > 1 && l.unsynced.Load() > 0
-	standing.Busy = standing.Busy || err != nil || s.StaleEnvelopes > 0 || s.Incoming > 0 || unclaimed || waiting
+	if err != nil {
+		busyIf(true, "cannot list its folder: "+err.Error())
+	}
+	busyIf(s.StaleEnvelopes > 0 || unclaimed, "has yet to rewrap")
+	busyIf(s.Incoming > 0, "lacks versions")
+	busyIf(s.Absent > s.Unheld, "lacks content that a member has")
+	busyIf(waiting, "has saves that are not synced")
 	return standing
 }
 

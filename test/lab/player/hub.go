@@ -50,9 +50,13 @@ func (p *player) searchHub(i int) {
 			e.Recipients = append(e.Recipients, record.Short(t.Device))
 		}
 	}
+	awaited, awaitedErr := depot.Awaited(disk.Dir(p.Dir.Hub(i)))
+	for _, d := range awaited {
+		e.Awaited = append(e.Awaited, [2]record.Hash{record.Short(d.From), record.Short(d.To)})
+	}
 	var searchErr error
 	e.Final.Plaintext, searchErr = findPlaintext(p.Dir.Hub(i), p.plan.Circles...)
-	if err = errors.Join(err, searchErr); err != nil {
+	if err = errors.Join(err, awaitedErr, searchErr); err != nil {
 		e.Final.Err = "search its disk: " + err.Error()
 	}
 	p.emit(e)

@@ -140,8 +140,8 @@ func (l *life) until(r *running, withFiles bool) error {
 			l.await("reaches %d of %d other founders, and knows %d", s.PeersOnline, l.companions(), len(s.Log.Members())-1)
 		case !s.HubConnected:
 			l.await("has no hub")
-		case withFiles && (s.Files < c.Files || s.Unsynced > 0 && c.Founders > 1 || s.StaleEnvelopes > 0 || s.State != stateMember):
-			l.await("is %s with %d of %d files, %d unsynced and %d stale", s.State, s.Files, c.Files, s.Unsynced, s.StaleEnvelopes)
+		case withFiles && (s.Files < c.Files || s.Absent > 0 || s.Unsynced > 0 && c.Founders > 1 || s.StaleEnvelopes > 0 || s.State != stateMember):
+			l.await("is %s with %d of %d files, %d unsynced and %d stale", s.State, s.Files-s.Absent, c.Files, s.Unsynced, s.StaleEnvelopes)
 		default:
 			return nil
 		}

@@ -135,14 +135,14 @@ func (l *life) shelve() error {
 
 // settled reports whether no device of the circle has work left, and all members are as this one.
 func (a *actor) settled(ctx context.Context, own stage.Standing) bool {
-	for slot := 0; slot < a.circle.Devices && !own.Busy; slot++ {
+	for slot := 0; slot < a.circle.Devices && own.Busy == ""; slot++ {
 		call, cancel := context.WithTimeout(ctx, longestTurn)
 		s, err := ask[stage.Standing](call, a, slot, "Standing")
-		if cancel(); err != nil || s.Busy || !s.AsPlanned || s.Digest != 0 && s.Digest != own.Digest {
+		if cancel(); err != nil || s.Busy != "" || !s.AsPlanned || s.Digest != 0 && s.Digest != own.Digest {
 			return false
 		}
 	}
-	return !own.Busy
+	return own.Busy == ""
 }
 
 var errNotHere = errors.New("that device is not running here")

@@ -45,7 +45,7 @@ const (
 	Opened   Kind = "opened"   // Run
 	Ticked   Kind = "ticked"   // Usage, Err; the shard was alive
 	Serving  Kind = "serving"  // Usage; a hub has started, and refilled if it had to
-	Searched Kind = "searched" // Hub, Final, and the Recipients of the slips on its disk, once it has stopped
+	Searched Kind = "searched" // Hub, Final, the Recipients of the slips on its disk and the work that is Awaited, once it has stopped
 	Closed   Kind = "closed"   // the record is whole
 )
 
@@ -65,7 +65,8 @@ const (
 	Looked Kind = "looked"
 	// Admitted is the header of another device's Version; only in circles with an eviction.
 	Admitted Kind = "admitted"
-	// Recovered is the owner's asking for the last work of the removed device in slot Op: Since, Err.
+	// Recovered is the owner's asking for the last work of the removed device in slot Op: Since, Err. Miss says
+	// that the device had yet to see the removal, or that no depot had answered it.
 	Recovered Kind = "recovered"
 	// Tried is an evicted device's call at the depot of a Hub: Since, and Err unless it got
 	// something. Miss says that the Err is the depot's refusal.
@@ -73,10 +74,12 @@ const (
 	Shown   Kind = "shown"   // Version
 	Flowing Kind = "flowing" // Peer, with which file data may now pass
 	Sent    Kind = "sent"    // Version, the device's own, which has left for Peer
-	// Stepped is a membership step, timed from the attempt that worked: Op is
+	// Stepped is a membership step, dated from the start of the attempt that worked: Op is
 	// its index. A refused attempt has Err.
 	Stepped Kind = "stepped"
-	Logged  Kind = "logged" // Log, which the device has now seen
+	// Accepted is the admin's learning that two hubs have the eviction of step Op.
+	Accepted Kind = "accepted"
+	Logged   Kind = "logged" // Log, which the device has now seen
 	// Wrapped is an envelope that the device made, sent or stored: Way,
 	// Recipients. It is left out if it only repeats the one before.
 	Wrapped Kind = "wrapped"
@@ -114,6 +117,7 @@ type Event struct {
 	Contents   []Hash        `json:"contents,omitempty"`
 	Recipients []Hash        `json:"recipients,omitempty"`
 	Keys       []Hash        `json:"keys,omitempty"`
+	Awaited    [][2]Hash     `json:"awaited,omitempty"` // the keys of each depositor and recipient
 	Way        string        `json:"way,omitempty"`
 	Disk       plan.Disk     `json:"disk,omitempty"`
 	Miss       bool          `json:"miss,omitempty"`

@@ -39,6 +39,7 @@ type Report struct {
 	// Days is nil unless the workload has days.
 	*Days
 	Other       Spread `json:"other_saves_ms"`
+	Accepted    Spread `json:"accepted_ms"`
 	Seen        Spread `json:"seen_ms"`
 	SeenInReach Spread `json:"seen_in_reach_ms"`
 	Rewrapped   Spread `json:"rewrapped_ms"`
@@ -91,7 +92,7 @@ func New(v *check.Verdict, shards []*record.Shard, outside check.Outside) *Repor
 	r := &Report{
 		Workload: v.Plan.Name, Seed: v.Plan.Seed, Circles: len(v.Plan.Circles), Machines: len(shards), Checks: map[string]bool{},
 		Synced: spread(v.Synced), Floor: spread(v.Floor), Readable: spread(v.Readable), Other: spread(v.Other),
-		Seen: spread(v.Seen), SeenInReach: spread(v.SeenInReach),
+		Accepted: spread(v.Accepted), Seen: spread(v.Seen), SeenInReach: spread(v.SeenInReach),
 		Rewrapped: spread(v.Rewrapped), Healed: spread(v.Healed), Late: spread(v.Late),
 		HubKilled: spread(failovers(v.Plan, shards, outside, plan.Kill)), HubFrozen: spread(failovers(v.Plan, shards, outside, plan.Pause)),
 		Operations: v.Ops, Misses: v.Misses, Refusals: v.Refusals, Errors: len(v.Errors), Violations: len(v.Violations),

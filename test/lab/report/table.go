@@ -25,7 +25,7 @@ func (r *Report) Table() string {
 		lines = append(lines, line{"deposited", r.Deposited}, line{"  its floor", r.DepositFloor}, line{"there", r.There})
 	}
 	for _, line := range append(lines, []line{
-		{"readable", r.Readable}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
+		{"readable", r.Readable}, {"accepted", r.Accepted}, {"seen", r.Seen}, {"  in reach", r.SeenInReach},
 		{"rewrapped", r.Rewrapped}, {"healed", r.Healed}, {"hub killed", r.HubKilled}, {"hub frozen", r.HubFrozen},
 		{"other saves", r.Other}, {"generator late", r.Late},
 	}...) {

@@ -73,8 +73,8 @@ type Status struct {
 // Standing is how one device's end state looks so far.
 type Standing struct {
 	Circle int
-	// Busy is set while the device has work or waits outstanding.
-	Busy bool
+	// Busy says what work or wait the device has outstanding, or is empty.
+	Busy string
 	// Digest covers a member's log and folder. It is 0 for any other device.
 	Digest uint64
 	// AsPlanned is false if a member's log has other members than the plan.
