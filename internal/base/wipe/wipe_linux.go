@@ -28,7 +28,7 @@ type orders struct {
 func cloneAndWatch(o *orders) int
 
 // given keeps the orders from being collected.
-var given *orders
+var given *orders //nolint:unused // The holder reads them.
 
 // Hold keeps the process's memory from being freed by its next execve, and returns the id of the child that holds it.
 // The child also has a copy of each open descriptor. It waits for Erase however long that takes. If this process ends
@@ -38,7 +38,7 @@ func Hold() (pid int, err error) {
 	if err != nil {
 		return 0, err
 	}
-	defer unix.Close(self) //nolint:errcheck // The child has its own.
+	defer unix.Close(self) // The child has its own.
 	text := func(s string) *byte { return &append([]byte(s), 0)[0] }
 	list := func(s string) **byte { return &[]*byte{text(s), nil}[0] }
 	o := &orders{
