@@ -58,6 +58,8 @@ type Approval struct {
 	Rows       []Subject `json:"rows"`
 	State      string    `json:"state"`
 	AnsweredBy string    `json:"answered_by,omitempty"`
+	// Since, if set, is when the first row's device was lost. All that it has admitted since goes with it, be that a row or not.
+	Since time.Time `json:"since,omitzero"`
 	// Unconfirmed says that it is refused, but that too few hubs answer to show that nobody can approve it.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Withdrawn   bool   `json:"withdrawn,omitempty"`   // refused by its own author
@@ -78,6 +80,8 @@ type Subject struct {
 	Device    string `json:"device,omitempty"`
 	State     string `json:"state,omitempty"`
 	RemovedBy string `json:"removed_by,omitempty"`
+
+	sponsors bool // it is lost, and some key that it has admitted since has yet to be evicted
 }
 
 func (s Subject) is(other Subject) bool {
@@ -107,6 +111,9 @@ func (a Approval) Summary() string {
 	if len(a.Rows) == 1 && a.Rows[0].Device != "" {
 		summary += ": " + a.Rows[0].Device
 	}
+	if !a.Since.IsZero() {
+		summary += ", with all that the lost one has admitted since " + spell(a.Since)
+	}
 	return summary
 }
 
@@ -127,6 +134,9 @@ func (ap *Approvals) Plan(ctx context.Context, a Approval) (*Plan, error) {
 		return p, ap.staff.plan(ctx, p)
 	}
 	err := ap.staff.evictor.plan(ctx, p)
+	if err == nil {
+		err = ap.staff.evictor.planSuspects(ctx, p, a.Since)
+	}
 	for i, o := range p.Outcomes {
 		p.Outcomes[i].Device = cmp.Or(o.name, o.Device)
 	}
@@ -161,7 +171,7 @@ func subjectsOf(request *org.Notice) (rows []Subject) {
 
 func approvalOf(r register.Request) Approval {
 	n := r.Notice
-	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers, revoked: r.Revoked}
+	a := Approval{ID: requestID(n.ID), By: n.Admin.Name, Time: when(n.Time), Since: when(n.Lost), Offboards: n.Users[0].IsPerson(), State: Awaited, notice: n, answers: r.Answers, revoked: r.Revoked}
 	if a.Rows = subjectsOf(n); r.Answer != nil {
 		if a.State, a.AnsweredBy = Granted, r.Answer.Admin.Name; r.Answer.Kind == org.Refused {
 			a.State, a.Withdrawn = Declined, r.Answer.Admin.Key == n.Admin.Key
@@ -253,6 +263,9 @@ func (ap *Approvals) CarryOut(ctx context.Context, a Approval, p *Plan) error {
 		return ap.staff.OffboardAll(ctx, p)
 	}
 	err := ap.staff.evictor.EvictAll(ctx, p)
+	if err == nil {
+		err = ap.staff.evictor.evictPlansSuspects(ctx, p, a.Since)
+	}
 	if err == nil && slices.ContainsFunc(p.Outcomes, func(o Outcome) bool { return o.State == Pending }) {
 		return ErrPending
 	}
@@ -305,9 +318,14 @@ func (ap *Approvals) TooFewHubs(a Approval) bool {
 // reserve comes before some removals are signed, since whatever is in the ledger will be delivered.
 // If they are beyond this admin, it asks for a second one and returns a *Held.
 func (b base) reserve(ctx context.Context, rows []org.Enrollee) error {
+	return b.reserveOrAsk(ctx, rows, org.Statement{Users: rows})
+}
+
+// reserveOrAsk is reserve with the Users and the Lost of the request, which may be for more than the rows.
+func (b base) reserveOrAsk(ctx context.Context, rows []org.Enrollee, asked org.Statement) error {
 	reason, err := b.beyond(ctx, rows, false)
 	if reason != "" {
-		return b.request(ctx, rows, reason)
+		return b.request(ctx, asked, reason)
 	}
 	return err
 }
@@ -363,13 +381,14 @@ func (b base) spendOrTry(ctx context.Context, rows []org.Enrollee, trial bool) e
 }
 
 // request files some rows for a second admin, unless they are waiting already.
-func (b base) request(ctx context.Context, rows []org.Enrollee, reason string) error {
+func (b base) request(ctx context.Context, asked org.Statement, reason string) error {
 	_ = b.pool.announce(ctx) // An earlier one may just have been answered. If no hub says, none can be asked either.
 	held, earlier := &Held{Reason: reason}, b.self.register.Requests(time.Now())
-	for part := range slices.Chunk(rows, requestRows) {
-		notice := org.Statement{Kind: org.Requested, Time: time.Now().Unix(), Users: part}
+	for part := range slices.Chunk(asked.Users, requestRows) {
+		notice := org.Statement{Kind: org.Requested, Time: time.Now().Unix(), Users: part, Lost: asked.Lost}
+		asked.Lost = 0 // It is the first row's.
 		for _, r := range earlier {
-			if r.Notice.Admin.Key == b.self.cert.Key && slices.Equal(r.Notice.Users, part) {
+			if r.Notice.Admin.Key == b.self.cert.Key && slices.Equal(r.Notice.Users, part) && r.Notice.Lost == notice.Lost {
 				if notice.Time = max(notice.Time, r.Notice.Time+1); r.Answer == nil {
 					notice = r.Notice.Statement
 				}

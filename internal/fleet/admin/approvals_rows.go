@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"lockbox/internal/rules/circle"
 )
@@ -16,7 +17,7 @@ const (
 	Unsure   = "unconfirmed" // signed, but the hubs that answer cannot say that it is accepted
 )
 
-func (s Subject) settled() bool { return s.State == Removed || s.State == Returned }
+func (s Subject) settled() bool { return s.State == Removed && !s.sponsors || s.State == Returned }
 
 // askedAt dates a request. Its author's clock may be fast.
 func (a Approval) askedAt() int64 {
@@ -68,12 +69,17 @@ func (ap *Approvals) survey(ctx context.Context, all []Approval, some func(Appro
 	type row struct {
 		*Subject
 		asked int64
+		since time.Time
 	}
 	var rows []row
 	for _, a := range all {
 		subjects := some(a)
 		for i := range subjects {
-			rows = append(rows, row{&subjects[i], a.askedAt()})
+			r := row{Subject: &subjects[i], asked: a.askedAt()}
+			if r.Subject == &a.Rows[0] {
+				r.since = a.Since
+			}
+			rows = append(rows, r)
 		}
 	}
 	var mu sync.Mutex
@@ -86,7 +92,7 @@ func (ap *Approvals) survey(ctx context.Context, all []Approval, some func(Appro
 			} else if partial = cmp.Or(partial, found[i].partial); r.DeviceID == "" {
 				ap.surveyPerson(r.Subject, found[i], r.asked)
 			} else {
-				ap.surveyDevice(r.Subject, found[i], r.asked)
+				ap.surveyDevice(r.Subject, found[i], r.asked, r.since)
 			}
 		}
 		return nil
@@ -99,12 +105,16 @@ func (ap *Approvals) survey(ctx context.Context, all []Approval, some func(Appro
 	return partial, err
 }
 
-func (ap *Approvals) surveyDevice(s *Subject, found lookup, asked int64) {
+func (ap *Approvals) surveyDevice(s *Subject, found lookup, asked int64, since time.Time) {
 	t, err := choose(s.User, s.DeviceID, matches(found.views, s.DeviceID), found.partial)
 	if err != nil { // Its Plan says why.
 		return
 	}
 	s.Device = t.Log.Label(t.device.ID)
+	if !since.IsZero() {
+		going, _ := t.suspects(since)
+		s.sponsors = len(going) > 0
+	}
 	if t.device.State != circle.Evicted && (!t.rejoined() || asked > removedAt(t.Log, t.device.ID)) {
 		return
 	}

@@ -25,6 +25,8 @@ type Plan struct {
 	Partial *Partial
 	// Wait says that the plan would wait for a second admin, and why, or is empty.
 	Wait string
+	// Suspects go with a request's lost device, and are in none of its rows.
+	Suspects []Suspect
 
 	mu     sync.Mutex // guards Partial while the plan is made
 	byUser [][]*Outcome

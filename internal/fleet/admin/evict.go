@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/rules/stakes"
 )
@@ -35,8 +36,9 @@ type Preview struct {
 	// Grave are the warnings on which a confirmation rests: all but those of who is in reach, and without their counts.
 	Grave []string `json:"-"`
 
-	home  share.Home
-	since time.Time
+	home    share.Home
+	since   time.Time
+	company []org.Enrollee // as in choice
 }
 
 // An Evictor evicts devices, and follows each eviction to its end.
@@ -58,12 +60,18 @@ func (ev *Evictor) preview(ctx context.Context, c Clue, alsoGoing ...string) (*P
 	}
 	ev.logs.addStakes(ctx, partial, t.view)
 	ev.logs.addLoss(t.view)
+	if !c.Since.IsZero() {
+		ev.logs.addArrivals(ctx, partial, t.view)
+	}
 	p := t.previewSince(c.Since, alsoGoing)
+	p.company = t.company
 	if p.Partial, p.Doubtful = partial, ev.logs.doubtful(ctx, t, partial); partial != nil {
 		p.Warnings = append(p.Warnings, fmt.Sprintf("Check that this is the device you mean: %v.", partial))
 	}
-	if wait := ev.foresee(ctx, t.rows()); wait != "" {
+	if wait := ev.foresee(ctx, t.rowsInCompany()); wait != "" {
 		p.NeedsApproval, p.Consequences = true, slices.Insert(p.Consequences, 0, wait)
+	} else if len(p.Suspects) > 0 && ev.foresee(ctx, append(t.rows(), p.suspectRows()...)) != "" {
+		p.Consequences = slices.Insert(p.Consequences, 0, suspectsWait)
 	}
 	if t.rejoined() {
 		p.Earlier = t.lastEviction().String()
@@ -158,11 +166,26 @@ func (t target) preview(alsoGoing []string) *Preview {
 //
 // The result is Doubtful if it may be about the wrong device, for all that the hubs in reach can know.
 func (ev *Evictor) Evict(ctx context.Context, user, nameOrID string) (Eviction, error) {
-	t, partial, err := ev.logs.find(ctx, Clue{User: user, Device: nameOrID, Ordered: true})
+	return ev.evictAsShown(ctx, Clue{User: user, Device: nameOrID, Ordered: true}, &Preview{})
+}
+
+// EvictShown is Evict for the target of a preview. If that waits for a second admin, the request has all that the preview did.
+func (ev *Evictor) EvictShown(ctx context.Context, p *Preview) (Eviction, error) {
+	return ev.evictAsShown(ctx, Clue{User: p.Target.User, Device: p.Target.ID}, p)
+}
+
+func (ev *Evictor) evictAsShown(ctx context.Context, c Clue, shown *Preview) (Eviction, error) {
+	t, partial, err := ev.logs.find(ctx, c)
 	if err != nil {
 		return Eviction{}, err
+	} else if shown.company != nil {
+		t.company = shown.company
 	}
-	if err := ev.reserve(ctx, t.rows()); err != nil {
+	asked := org.Statement{Users: t.rowsInCompany()}
+	if !shown.since.IsZero() {
+		asked = t.requestFor(shown.since, slices.Concat(shown.suspectRows(), t.company))
+	}
+	if err := ev.reserveOrAsk(ctx, t.rowsInCompany(), asked); err != nil {
 		return Eviction{}, err
 	}
 	e, err := ev.evict(ctx, t.target)

@@ -44,6 +44,7 @@ type view struct {
 	left        map[circle.DeviceID]LeftWork // once addLeft has asked
 	leftUnknown bool                         // a hub failed to tell it
 	standbys    *standbys                    // once addStandbys has asked
+	arrivals    circle.Arrivals              // once addArrivals has asked
 	rescuable   bool                         // and then: it has a standby that the policy lets admit a machine
 	memory      func() memory                // for one user's circles
 	alike       []string                     // the hubs that listed just this dossier

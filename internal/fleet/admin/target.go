@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -26,6 +27,8 @@ type choice struct {
 	target
 	// claimed says that it was found by its name or serial number, which a device unknown to the hubs may share.
 	claimed bool
+	// company has it and the other devices whose evictions settle its name, if that took any. They are counted, or held, as one.
+	company []org.Enrollee
 }
 
 // find takes a clue with a user and a device. If it has a serial number too, the device is the id that this led to.
@@ -105,7 +108,7 @@ func (lib *library) pick(ctx context.Context, c Clue, views []*view, partial *Pa
 	// A lost device will never connect, so the target's own silence is left to a warning.
 	lostCircle := len(spare) > 0 && t.memory().postdates(spare)
 	if !lostCircle && (t.device.State != circle.Member || !lib.mayLackEndOf(t.view, t.device.ID)) {
-		return choice{t, true}, ctx.Err()
+		return choice{target: t, claimed: true}, ctx.Err()
 	}
 	err = fmt.Errorf("%q may have another device %s, since the hubs have lost their records of before %s, or first started then; if you mean %s, give its id",
 		c.User, claim, spell(when(t.memory().since())), ids([]target{t}))
@@ -114,7 +117,7 @@ func (lib *library) pick(ctx context.Context, c Clue, views []*view, partial *Pa
 		return choice{}, err
 	}
 	silent = slices.DeleteFunc(silent, func(id circle.DeviceID) bool { return id == t.device.ID })
-	return choice{}, &unsettled{fmt.Errorf("%w, or evict it along with %s, from one list, if that is lost too", err, strings.Join(t.labels(silent), " and ")), choice{t, true}, silent}
+	return choice{}, &unsettled{fmt.Errorf("%w, or evict it along with %s, from one list, if that is lost too", err, strings.Join(t.labels(silent), " and ")), choice{target: t, claimed: true}, silent}
 }
 
 func (v *view) labels(devices []circle.DeviceID) (labels []string) {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 )
 
 // An unsettled is the error of a name that is doubted only for some silent members' sake.
@@ -82,9 +83,23 @@ func (l *lobby) enter(u *unsettled) <-chan struct{} {
 	if slices.ContainsFunc(party, func(other *unsettled) bool { return !other.settledBy(going) }) {
 		return met
 	}
+	slices.SortFunc(going, circle.Compare)
+	var company []org.Enrollee
+	for _, id := range slices.Compact(going) {
+		company = append(company, org.Enrollee{Name: u.choice.User(), Key: org.Key(id)})
+	}
 	for _, other := range party {
+		other.choice.company = company
 		close(l.waiting[other])
 		delete(l.waiting, other)
 	}
 	return met
+}
+
+// rowsInCompany returns what must be within an admin's limit for the target to go.
+func (t choice) rowsInCompany() []org.Enrollee {
+	if t.company == nil || t.rows() == nil {
+		return t.rows()
+	}
+	return t.company
 }

@@ -1,6 +1,10 @@
 package hub
 
-import "time"
+import (
+	"time"
+
+	"lockbox/internal/shell/hub/dossier"
+)
 
 // undate forgets the dates that have yet to come, on the disk too, since a restart after their
 // time would believe them. The caller holds the lock.
@@ -19,4 +23,16 @@ func (s *store) undate(now time.Time) {
 			r.mu.Unlock()
 		}
 	}
+}
+
+// stampStored dates the joins that the disk has no time for, as if an earlier release wrote it.
+// They had come by the time that the circle's last record did, if that is known.
+func (s *store) stampStored(next *dossier.Dossier, news dossier.Update, arrived int64) (*dossier.Dossier, dossier.Update) {
+	at := time.Now()
+	if arrived > 0 && arrived < at.Unix() {
+		at = time.Unix(arrived, 0)
+	}
+	next, stamped := next.Stamp(news, at)
+	s.misdated = s.misdated || len(stamped.Contacts) > len(news.Contacts)
+	return next, stamped
 }

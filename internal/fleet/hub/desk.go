@@ -191,6 +191,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return d.findClosed(), nil
 	case *wire.Fetch:
 		return d.store.fetch(m.Have), nil
+	case *wire.AskArrivals:
+		return &wire.Arrivals{Joins: d.store.dossier(m.Circle).Arrivals()}, nil
 	case *wire.Steady:
 		if ro := d.peers.follow(); d.peers.steady.Load() != ro {
 			return nil, errUnsteady

@@ -87,6 +87,9 @@ func (s *shares) rescue(ctx context.Context, c *wire.Conn, machine circle.Device
 		return refusal
 	}
 	s.suits.remove(su)
+	if !c.Before6() {
+		c.Write(0, &wire.Arrivals{Joins: r.dossier().Arrivals()})
+	}
 	c.Write(0, given)
 	defer time.AfterFunc(strangerTime, c.Close).Stop()
 	<-gone // To hang up first, on a ping that is unread, could lose the answer.

@@ -12,7 +12,7 @@ func roleFor(m wire.Message) org.Role {
 	switch m.(type) {
 	case *wire.Find, *wire.FindUsers, *wire.FindChanged, *wire.FindClosed, *wire.Fetch, *wire.Feed, *wire.Search, *wire.Locate,
 		*wire.Outline, *wire.Itemise, *wire.Count, *wire.List, *wire.Survey,
-		*wire.ListShares, *wire.ListLeft, *wire.ListSeals, *wire.ListStandbys,
+		*wire.ListShares, *wire.ListLeft, *wire.ListSeals, *wire.ListStandbys, *wire.AskArrivals,
 		*wire.ReadEvents, *wire.Acts, *wire.ListUnsealed,
 		*wire.Probe, *wire.Whole, *wire.Steady, *wire.Bookmark, *wire.Check,
 		*wire.CompareNotices, *wire.FetchNotices,

@@ -375,6 +375,8 @@ func (s *server) handle(ctx context.Context, d *session, call uint64, m wire.Mes
 		if d.noteCondition(&m.Condition, dossier.Serial(m.Serial)); call != 0 {
 			d.conn.Write(call, &wire.Done{})
 		}
+	case *wire.AskArrivals:
+		d.conn.Write(call, &wire.Arrivals{Joins: d.room.dossier().Arrivals()})
 	case *wire.Guarded:
 		if !d.guarded.Swap(true) {
 			s.peers.running.Go(func() { s.shares.advise(ctx, d) })

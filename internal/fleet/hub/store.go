@@ -41,7 +41,7 @@ type store struct {
 	orphans orphans
 	intact  bool // the disk had a store, and no damage in it
 
-	misdated bool        // the disk had dates that had yet to come
+	misdated bool        // the disk had dates that had yet to come, or lacked some
 	latest   []circle.ID // of the disk's last entries with records
 
 	probation probation
@@ -90,6 +90,7 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	s.misdated = s.misdated || !slices.Equal(believed.Contacts, push.Update.Contacts)
 	next, news, err := merge(s.root, believed)
 	next, news = s.orphans.rejoin(s.root, next, news)
+	next, news = s.stampStored(next, news, r.arrived)
 	if errors.Is(err, circle.ErrMissingParent) {
 		s.orphans.add(r.id, push.Update.Records)
 	}

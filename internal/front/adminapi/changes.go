@@ -113,7 +113,7 @@ func (c *call) evict() (*result, error) {
 		}
 	}
 	defer c.bySubject.wait(dossier.Fold(d.User))()
-	e, err := a.Evictor.Evict(c.ctx, d.User, d.ID)
+	e, err := a.Evictor.EvictShown(c.ctx, p)
 	res := result{Message: fmt.Sprintf("%s's %s is evicted.", d.User, d.Name), Evictions: []admin.Eviction{e}, Warnings: p.Warnings, Partial: e.Partial}
 	if err != nil {
 		res.Evictions = nil

@@ -142,6 +142,9 @@ type EvictionPlan struct {
 	Effects   []string  `json:"effects"`
 	Ignored   int       `json:"ignored"` // files that the target keeps to itself
 	LastWrite time.Time `json:"last_write,omitzero"`
+	// Also has the ids of the keys that go with the target, given a time of loss. Sponsors says that some time would give any.
+	Also     []string `json:"also,omitempty"`
+	Sponsors bool     `json:"sponsors,omitempty"`
 }
 
 // LeavePlan says what this device's leaving would cost.

@@ -39,7 +39,16 @@ func (c *Client) Invite(ctx context.Context, phrase string) (Invitation, error) 
 
 // PlanEviction changes nothing. A device is a name, an id or the start of one.
 func (c *Client) PlanEviction(ctx context.Context, device string) (EvictionPlan, error) {
-	return get[EvictionPlan](ctx, c, "evict", url.Values{"device": {device}})
+	return c.PlanLoss(ctx, device, time.Time{})
+}
+
+// PlanLoss is PlanEviction for EvictLost.
+func (c *Client) PlanLoss(ctx context.Context, device string, since time.Time) (EvictionPlan, error) {
+	query := url.Values{"device": {device}}
+	if !since.IsZero() {
+		query.Set("since", since.UTC().Format(time.RFC3339Nano))
+	}
+	return get[EvictionPlan](ctx, c, "evict", query)
 }
 
 // Evict removes a device from the circle.

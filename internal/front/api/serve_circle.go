@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -169,16 +170,26 @@ func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
 	if err != nil {
 		return EvictionPlan{}, err
 	}
-	plan, err := s.device.Owner().PlanEviction(r.Context(), target.ID)
+	var since time.Time
+	if query := r.URL.Query(); query.Has("since") {
+		if since, err = time.Parse(time.RFC3339, query.Get("since")); err != nil {
+			return EvictionPlan{}, badRequest("since must be an RFC 3339 time")
+		}
+	}
+	plan, err := s.device.Owner().PlanLoss(r.Context(), target.ID, since)
 	if err == nil { // The records that it gathered may have given another device that name.
 		_, err = findDevice(s.device, r.URL.Query().Get("device"))
 	}
 	plan.Warnings = append(plan.Warnings, uncollected(s.device, "Do not let that delay an eviction: `lockbox recover` can take the device's last work afterwards.")...)
 	described := describeDevice(plan.Target)
 	described.Self = target.ID == s.device.ID()
+	var also []string
+	for _, d := range plan.Suspects {
+		also = append(also, d.ID.String())
+	}
 	return EvictionPlan{
-		Effects: plan.Effects,
-		Target:  described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
+		Effects: plan.Effects, Also: also, Sponsors: plan.Sponsors,
+		Target: described, Ignored: plan.Ignored, Warnings: append([]string{}, plan.Warnings...), LastWrite: plan.LastWrite,
 	}, err
 }
 

@@ -103,7 +103,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"GET /v1/devices":   answer(circle.devices).taking(),
 		"GET /v1/log":       answer(circle.log).taking(),
 		"POST /v1/invite":   answer(circle.invite).taking(jsonBody),
-		"GET /v1/evict":     answer(circle.planEviction).taking("device"),
+		"GET /v1/evict":     answer(circle.planEviction).taking("device", "since"),
 		"POST /v1/evict":    answer(circle.evict).taking(jsonBody),
 		"GET /v1/rewrapped": answer(circle.rewrapped).taking(),
 		"POST /v1/lock":     handler(circle.lock).taking(),

@@ -85,7 +85,7 @@ func (c *adminEvictCmd) evictOne(ctx context.Context, e *env, a *admin.Admin) er
 			return err
 		}
 	}
-	eviction, err := a.Evictor.Evict(ctx, d.User, d.ID)
+	eviction, err := a.Evictor.EvictShown(ctx, preview)
 	if err != nil {
 		return err
 	}

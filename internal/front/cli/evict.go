@@ -51,7 +51,7 @@ func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) (err err
 }
 
 func (c *evictCmd) evict(ctx context.Context, e *env, client *api.Client) error {
-	plan, err := client.PlanEviction(ctx, c.Device)
+	plan, err := client.PlanLoss(ctx, c.Device, c.since)
 	if err != nil {
 		return err
 	}

@@ -107,7 +107,8 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	} else if err != nil {
 		return explainRescue(err)
 	}
-	result, show := describeRescue(done, losses.passed), func() { c.show(e, done, losses.passed, cfg) }
+	passed := losses.passedBut(done.Admitted)
+	result, show := describeRescue(done, passed), func() { c.show(e, done, passed, cfg) }
 	if gavePhrase {
 		e.resultAfterPhrase(result, show)
 		return nil

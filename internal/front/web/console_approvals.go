@@ -62,6 +62,9 @@ func (c console) reviewOf(r *http.Request) (v review, err error) {
 			facts = append(facts, leaverMark(o.Leaver))
 		}
 	}
+	for _, s := range v.plan.Suspects {
+		facts, v.Unfinished = append(facts, s.ID), true
+	}
 	v.Own = c.admin.Approvals.IsOwn(v.Approval)
 	v.Outcomes, v.For = windowOf(r, "from", rows), mark(facts...)
 	return v, nil
@@ -93,7 +96,9 @@ func (c console) second(r *http.Request) (string, error) {
 		return "", err
 	}
 	err = c.admin.Approvals.CarryOut(r.Context(), v.Approval, v.plan)
-	if errors.Is(err, admin.ErrPending) {
+	if request, held := heldAt(err); held {
+		return request, nil
+	} else if errors.Is(err, admin.ErrPending) {
 		return address("review", "id", v.ID, "done", "waiting"), nil
 	} else if admin.IsWaiting(err) {
 		err = nil // The page names the absent hubs.

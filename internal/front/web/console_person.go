@@ -173,14 +173,17 @@ func (c console) preview(r *http.Request) (page, error) {
 
 func (c console) evict(r *http.Request) (string, error) {
 	p, marked, err := c.plan(r)
+	if lost := r.FormValue("lost"); err == nil && lost != r.URL.Query().Get("listed") && drawnFor(r, marked) != nil {
+		return address("evict", "user", p.Target.User, "device", p.Target.ID, "lost", lost), nil // That page lists what else goes.
+	}
 	var e admin.Eviction
 	if err = cmp.Or(err, drawnFor(r, marked)); err == nil {
 		err = c.admin.Evictor.Recheck(r.Context(), p) // Another admin may be confirming too.
 	}
 	if err == nil {
-		e, err = c.admin.Evictor.Evict(r.Context(), p.Target.User, p.Target.ID)
+		e, err = c.admin.Evictor.EvictShown(r.Context(), p)
 	}
-	if err == nil && e.Hubs > 0 && len(p.Suspects) > 0 {
+	if err == nil && r.FormValue("lost") != "" {
 		return c.evictSuspects(r.Context(), p, e)
 	}
 	switch request, held := heldAt(err); {
@@ -197,11 +200,13 @@ func (c console) evict(r *http.Request) (string, error) {
 }
 
 func (c console) evictSuspects(ctx context.Context, p *admin.Preview, e admin.Eviction) (string, error) {
-	_, err := c.admin.Evictor.EvictSuspects(ctx, p)
+	also, err := c.admin.Evictor.EvictSuspects(ctx, p)
 	if request, held := heldAt(err); held {
 		return request, nil
 	} else if err != nil && !admin.IsWaiting(err) {
 		return "", fmt.Errorf("the device is evicted, but not all that it has admitted since then: %w", err)
+	} else if len(also) == 0 {
+		return address("person", "user", e.User, "eviction", e.ID), nil
 	}
 	return address("person", "user", e.User, "eviction", e.ID, "done", "suspects"), nil
 }

@@ -22,7 +22,7 @@ const (
 )
 
 func leaverMark(l *admin.Leaver) string {
-	facts := []string{l.User, strconv.Itoa(l.Enrolments)}
+	facts := []string{l.User, strconv.Itoa(l.Enrolments), l.Earlier}
 	for _, d := range l.Devices {
 		facts = append(facts, d.ID)
 	}

@@ -168,11 +168,21 @@ type removal struct {
 	Target            api.Device
 	Warnings, Effects []string
 	Last              bool // of the members
-	For               string
+	Sponsors          bool // it has admitted some key that is still in
+	For, Lost, Zone   string
+
+	since time.Time
 }
 
-func (u ui) planRemoval(r *http.Request) (removal, error) {
-	plan, err := u.client.PlanEviction(r.Context(), r.URL.Query().Get("device"))
+func (u ui) planRemoval(r *http.Request) (_ removal, err error) {
+	var since time.Time
+	lost := r.FormValue("lost")
+	if lost != "" {
+		if since, err = parseTimeOfLoss(lost); err != nil {
+			return removal{}, err
+		}
+	}
+	plan, err := u.client.PlanLoss(r.Context(), r.URL.Query().Get("device"), since)
 	if err != nil {
 		return removal{}, err
 	}
@@ -184,7 +194,10 @@ func (u ui) planRemoval(r *http.Request) (removal, error) {
 		}
 	}
 	slices.Sort(members)
-	return removal{target, plan.Warnings, plan.Effects, slices.Equal(members, []string{target.ID}), mark(append(members, target.State)...)}, err
+	return removal{
+		Target: target, Warnings: plan.Warnings, Effects: plan.Effects, Last: slices.Equal(members, []string{target.ID}), Sponsors: plan.Sponsors,
+		For: warned(mark(append(members, target.State)...), plan.Also), Lost: lost, Zone: zone(), since: since,
+	}, err
 }
 
 func (u ui) removal(r *http.Request) (page, error) {
@@ -194,11 +207,15 @@ func (u ui) removal(r *http.Request) (page, error) {
 
 func (u ui) remove(r *http.Request) (string, error) {
 	plan, err := u.planRemoval(r)
-	if err = cmp.Or(err, drawnFor(r, plan.For)); err != nil {
+	if err == nil && plan.Lost != r.URL.Query().Get("listed") && drawnFor(r, plan.For) != nil {
+		return address("remove", "device", plan.Target.ID, "lost", plan.Lost), nil // That page lists what else goes.
+	} else if err = cmp.Or(err, drawnFor(r, plan.For)); err != nil {
 		return "", fmt.Errorf("the device was not removed: %w", err)
 	}
-	change, err := u.client.Evict(r.Context(), plan.Target.ID, r.PostFormValue("phrase"))
+	change, err := u.client.EvictLost(r.Context(), plan.Target.ID, plan.since, r.PostFormValue("phrase"))
 	switch {
+	case err == nil && change.PhraseKnown:
+		return address("", "done", "removed-also"), nil
 	case err == nil && (change.Hub || len(change.Holders) > 0):
 		return address("", "done", "removed"), nil
 	case err == nil || api.HasCode(err, api.CodeWaiting):
@@ -217,6 +234,14 @@ func parseLocalTime(value string) (time.Time, error) {
 		}
 	}
 	return time.Time{}, errors.New("give both a date and a time")
+}
+
+func parseTimeOfLoss(value string) (time.Time, error) {
+	when, err := parseLocalTime(value)
+	if err == nil && when.After(time.Now()) {
+		err = errors.New("that time has yet to come")
+	}
+	return when, err
 }
 
 // zone names that in which parseLocalTime reads a time, whatever its date.

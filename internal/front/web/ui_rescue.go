@@ -3,6 +3,7 @@ package web
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -126,10 +127,14 @@ func (s *setup) finish(r *http.Request) (string, error) {
 	e := x.errand
 	e.Lost, e.Accepted = map[string]time.Time{}, r.PostForm["accept"]
 	for _, d := range asked.Devices {
-		if r.PostForm.Get("lost-"+d.ID) == "" {
+		ticked, given := r.PostForm.Get("lost-"+d.ID) != "", r.PostForm.Get("when-"+d.ID)
+		if !ticked && given == "" {
 			continue
 		}
-		when, err := parseLocalTime(r.PostForm.Get("when-" + d.ID))
+		when, err := parseLocalTime(given)
+		if !ticked {
+			err = errors.New("you have given a time, so tick that it is lost, or else clear the time")
+		}
 		if err != nil {
 			return "", fmt.Errorf("for %s: %w", d.Label, err)
 		}

@@ -93,14 +93,19 @@ func (l *Log) AdmittedSince(lost DeviceID, late func(join *Record) bool) []Devic
 
 // Rescued reports whether a standby admitted a device, or its sponsor, and so on back. A later join of any of them does not count.
 func (l *Log) Rescued(id DeviceID) bool {
+	return slices.ContainsFunc(l.Lineage(id), func(join *Record) bool {
+		sponsor, _ := l.Device(join.Member)
+		return sponsor.Standby
+	})
+}
+
+// Lineage returns a device's first join, the one that its sponsor stood on, and so on back to the founder.
+func (l *Log) Lineage(id DeviceID) (joins []*Record) {
 	at := slices.IndexFunc(l.nodes, func(n *node) bool { return n.grantsDevice() && n.Subject == id })
 	for at >= 0 && l.nodes[at].Kind == Join {
-		if sponsor, _ := l.Device(l.nodes[at].Member); sponsor.Standby {
-			return true
-		}
-		at = l.nodes[at].memberVia[0]
+		joins, at = append(joins, l.nodes[at].Record), l.nodes[at].memberVia[0]
 	}
-	return false
+	return joins
 }
 
 // HasStandby reports whether any is live.

@@ -12,6 +12,9 @@ import (
 // only the device's eviction ends its work.
 var NoCutOff = time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC)
 
+// Unproven explains why a suspect may have joined before the loss after all.
+const Unproven = "A join counts from when it was first heard of, since a thief can give it any date. A device of the owner's can join again, and keeps its files."
+
 // A Loss is what a user and the keepers say of some devices that are gone.
 type Loss struct {
 	// Since has the time at which each was lost.
@@ -19,6 +22,8 @@ type Loss struct {
 	// Lodged has the standbys whose pieces the keepers hold, each with the time at which they got them,
 	// or zero if they have forgotten that. It is nil if the keepers have not been heard.
 	Lodged map[circle.DeviceID]time.Time
+	// Arrivals are the word of the hubs, and of the device that asks. Only hubs of 0.4.0 and earlier give none for a join.
+	Arrivals circle.Arrivals
 }
 
 // Suspects returns the Admitted keys that have yet to be evicted. Those that left are among them, since a leave voids nothing.
@@ -37,7 +42,7 @@ func (l Loss) Admitted(log *circle.Log) (found []circle.Device) {
 	return slices.CompactFunc(found, func(a, b circle.Device) bool { return a.ID == b.ID })
 }
 
-// late goes by the keepers' clock where it can, since a thief dates his own records.
+// late takes a join for an early one only if a witness had it in time, since a thief dates his own records.
 func (l Loss) late(log *circle.Log, join *circle.Record, since time.Time) bool {
 	lodged, held := l.Lodged[join.Subject]
 	switch {
@@ -46,7 +51,7 @@ func (l Loss) late(log *circle.Log, join *circle.Record, since time.Time) bool {
 	case l.Lodged != nil && !held && log.Serves(join.Subject):
 		return true // It can rescue nobody but whoever has kept its keys.
 	}
-	return join.Date().IsZero() || join.Date().After(since)
+	return join.Date().IsZero() || join.Date().After(since) || l.Arrivals[join.ID] > since.Unix()
 }
 
 // Admitter returns the standby by which a machine comes in, of those that are Lodged: the

@@ -3,6 +3,7 @@ package device
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -57,19 +58,22 @@ func (k *contact) follow(trace replica.Trace, log *circle.Log, now time.Time) {
 type contacts struct {
 	mu    sync.Mutex
 	of    map[string]contact // by id
+	joins map[string]int64   // when this device first held each, by the record's id
 	dirty bool
 }
 
 type savedContacts struct {
 	Version  int                `json:"version"`
 	Contacts map[string]contact `json:"contacts"`
+	Joins    map[string]int64   `json:"joins,omitempty"`
 }
 
 func (c *contacts) load(home disk.FS) {
-	c.of = map[string]contact{}
+	c.of, c.joins = map[string]contact{}, map[string]int64{}
 	var saved savedContacts
 	if data, err := disk.ReadFile(home, contactsFile); err == nil && json.Unmarshal(data, &saved) == nil && saved.Version == contactsVersion {
 		c.noteSaved(saved.Contacts)
+		maps.Copy(c.joins, saved.Joins)
 	}
 }
 
@@ -93,7 +97,7 @@ func (c *contacts) save(home disk.FS, last bool) error {
 		c.mu.Unlock()
 		return nil
 	}
-	data, err := json.Marshal(savedContacts{contactsVersion, c.of})
+	data, err := json.Marshal(savedContacts{contactsVersion, c.of, c.joins})
 	c.noteSaved(c.of)
 	c.mu.Unlock()
 	if err == nil {
@@ -151,6 +155,24 @@ func (c *contacts) observe(log *circle.Log, s replica.Status, links []mesh.Peer,
 	}
 	c.of = next
 	return next
+}
+
+// arrivals notes the joins in a log that are new to this device, and returns when it first held each.
+func (c *contacts) arrivals(log *circle.Log, now time.Time) circle.Arrivals {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	all := circle.Arrivals{}
+	for _, r := range log.Records() {
+		if r.Kind != circle.Join {
+			continue
+		}
+		id := r.ID.String()
+		if at := c.joins[id]; at == 0 || at > now.Unix() {
+			c.joins[id], c.dirty = now.Unix(), true
+		}
+		all[r.ID] = c.joins[id]
+	}
+	return all
 }
 
 func (c *contacts) hubHas(log *circle.Log) bool {

@@ -33,6 +33,9 @@ type EvictionPlan struct {
 	Target circle.Device
 	// Sponsored are the members that the target admitted. They stay members.
 	Sponsored []circle.Device
+	// Suspects go with the target, if there is a time since which it has been lost. Sponsors says that some time would give any.
+	Suspects []circle.Device
+	Sponsors bool
 	// Ignored counts the files that the target kept to itself, when it last said.
 	Ignored int
 	// LastWrite is when the target last changed the folder, by its own clock.
@@ -48,6 +51,11 @@ type EvictionPlan struct {
 
 // PlanEviction gathers the newest log in reach, and describes an eviction.
 func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (EvictionPlan, error) {
+	return o.PlanLoss(ctx, target, time.Time{})
+}
+
+// PlanLoss is PlanEviction for EvictLost.
+func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time.Time) (EvictionPlan, error) {
 	if _, err := o.signingKey(o.d.Log()); err != nil {
 		return EvictionPlan{}, err
 	}
@@ -62,9 +70,18 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
 	}
 	p.Reached = len(slices.DeleteFunc(o.d.Online(), func(id circle.DeviceID) bool { return id == target }))
+	p.Suspects, _ = o.suspects(ctx, s.Log, target, since)
+	ever := standby.Loss{Since: map[circle.DeviceID]time.Time{target: {}}}
+	p.Sponsors = slices.ContainsFunc(ever.Suspects(s.Log), func(d circle.Device) bool { return d.ID != o.d.id })
+	goes := func(d circle.Device) bool {
+		return d.ID == target || slices.ContainsFunc(p.Suspects, func(other circle.Device) bool { return other.ID == d.ID })
+	}
+	for _, d := range p.Suspects {
+		p.add("%s (%.8s) is evicted too, since it was admitted by way of that device after that time. %s", text.Safe(d.Name), d.ID, standby.Unproven)
+	}
 	remaining := 0
 	for _, m := range s.Log.Members() {
-		if m.ID == target {
+		if goes(m) {
 			continue
 		}
 		if remaining++; m.Sponsor == target && m.ID != o.d.id {
@@ -85,7 +102,7 @@ func (o *Owner) PlanEviction(ctx context.Context, target circle.DeviceID) (Evict
 	p.warn(o.d.id, risk, o.d.home.Now())
 	word, _ := o.d.keepersWord()
 	for _, d := range s.Log.Standbys() {
-		if made := cmp.Or(lodged(s.Log, word)[d.ID], s.Log.Joined(d.ID)); d.Sponsor == target && target != o.d.id {
+		if made := cmp.Or(lodged(s.Log, word)[d.ID], s.Log.Joined(d.ID)); d.Sponsor == target && target != o.d.id && !goes(d) {
 			p.add("%s made the standby on %s. If it was lost by then, a thief has your phrase: run `lockbox phrase` next.", risk.Name, text.Time(made.Local()))
 		}
 	}
@@ -209,15 +226,7 @@ func (o *Owner) EvictLost(ctx context.Context, target circle.DeviceID, since tim
 		o.gather(ctx)
 	}
 	log := o.d.Log()
-	suspects := o.suspects(log, target, since)
-	known := standby.PhraseKnown(log, suspects)
-	going := []circle.DeviceID{target}
-	for _, d := range suspects {
-		going = append(going, d.ID)
-	}
-	if len(o.standbyLosses(log, going...)) > 0 { // The device must go at once, and the files need not.
-		suspects = slices.DeleteFunc(suspects, func(d circle.Device) bool { return log.Serves(d.ID) })
-	}
+	suspects, known := o.suspects(ctx, log, target, since)
 	targets := slices.Clone(suspects) // The device comes last, since it may be this one.
 	if dev, _ := log.Device(target); dev.State != circle.Evicted {
 		targets = append(targets, circle.Device{ID: target})
@@ -236,16 +245,6 @@ func (o *Owner) EvictLost(ctx context.Context, target circle.DeviceID, since tim
 	change := o.spread(ctx)
 	change.Also, change.PhraseKnown = suspects, known
 	return change, nil
-}
-
-// suspects returns the keys other than this device's that go with one which was lost at some time, if that is given.
-func (o *Owner) suspects(log *circle.Log, lost circle.DeviceID, since time.Time) []circle.Device {
-	if since.IsZero() {
-		return nil
-	}
-	word, _ := o.d.keepersWord()
-	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word)}
-	return slices.DeleteFunc(loss.Suspects(log), func(d circle.Device) bool { return d.ID == o.d.id })
 }
 
 // stillEvicted succeeds if a hub, or else every other member, has the same log.

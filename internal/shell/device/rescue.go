@@ -62,6 +62,8 @@ type Rescued struct {
 	Membership
 	// Evicted has the lost devices that were not yet, and the keys that they had admitted since.
 	Evicted []circle.Device
+	// Admitted has all such keys, even those that the helpdesk had evicted.
+	Admitted []circle.Device
 	// PhraseKnown says that there were such keys, and PhraseChanged that the phrase has been replaced for that.
 	PhraseKnown, PhraseChanged bool
 	// Filled says that the device lists the folder, and Taken what the inventories have brought.
@@ -133,7 +135,7 @@ func (x *rescuer) admit(ctx context.Context, cfg Config) (*Key, error) {
 		}
 	}
 	x.now = func() time.Time { return time.Now().Add(given.Ahead) }
-	ticket, err := x.weigh(log, keys.ID, given.Standbys)
+	ticket, err := x.weigh(log, keys.ID, given)
 	if err != nil {
 		return nil, err
 	}
@@ -220,8 +222,9 @@ func (x *rescuer) ask(ctx context.Context, h *home, keys, old *identity.Keys) (*
 }
 
 // weigh asks what has been lost, and chooses the standby. It returns that one's ticket.
-func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, given []unlock.Standby) (share.Ticket, error) {
-	x.loss = standby.Loss{Lodged: map[circle.DeviceID]time.Time{}}
+func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, told *unlock.Rescued) (share.Ticket, error) {
+	given := told.Standbys
+	x.loss = standby.Loss{Lodged: map[circle.DeviceID]time.Time{}, Arrivals: told.Arrivals}
 	for _, s := range given {
 		x.loss.Lodged[s.Ticket.Home.Device] = s.Lodged
 	}
@@ -283,7 +286,7 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 		}
 	}
 	admitted := slices.DeleteFunc(x.loss.Admitted(log), func(d circle.Device) bool { return d.ID == keys.ID }) // The helpdesk may have evicted them.
-	x.Evicted, x.PhraseKnown = append(lost, suspects...), standby.PhraseKnown(log, admitted)
+	x.Evicted, x.Admitted, x.PhraseKnown = append(lost, suspects...), admitted, standby.PhraseKnown(log, admitted)
 	return h.evictAll(log, x.Evicted, keys.Sign, owner, by)
 }
 
@@ -299,7 +302,7 @@ func suspectsWarning(log *circle.Log, suspects []circle.Device) string {
 	for i, d := range suspects {
 		names[i] = text.Safe(log.Label(d.ID))
 	}
-	return "Since the time that you gave, a lost device has admitted " + strings.Join(names, " and ") + ", which will be evicted too."
+	return "Since the time that you gave, a lost device has admitted " + strings.Join(names, " and ") + ", which will be evicted too. " + standby.Unproven
 }
 
 // enter writes the home. Nothing has left it yet but, under the hub policy, its own share.

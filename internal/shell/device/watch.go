@@ -27,6 +27,9 @@ func (d *Device) watch(stillThere func() error) error {
 		log, status := d.replicaStatus()
 		d.latch.notice(log)
 		d.observe(log, status)
+		if status.Epoch != logged.Epoch {
+			d.contacts.arrivals(log, d.home.Now())
+		}
 		if ticked {
 			d.saveContacts()
 			ticked = false

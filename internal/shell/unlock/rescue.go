@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -66,6 +67,8 @@ type Progress struct {
 type Rescued struct {
 	List *org.HubList // the newest
 	Log  *circle.Log  // all that those keepers have
+	// Arrivals are their word on its joins.
+	Arrivals circle.Arrivals
 	// Standbys is never empty. It lacks any that serves and of which too few pieces came.
 	Standbys []Standby
 	// Ahead is how far their clocks are ahead of this machine's.
@@ -98,7 +101,7 @@ func (r Rescue) Run(ctx context.Context) (*Rescued, error) {
 	if err := errors.Join(org.CheckName(r.User), org.CheckName(r.Name)); err != nil {
 		return nil, err
 	}
-	for a := (&attempt{Rescue: r}); ; {
+	for a := (&attempt{Rescue: r, arrivals: circle.Arrivals{}}); ; {
 		rescued, err := a.run(ctx)
 		if err == nil {
 			rescued.Ahead = a.keepersAhead(ctx)
@@ -121,6 +124,7 @@ type attempt struct {
 	lapsed   bool
 	words    map[org.Key]share.Signed[share.Word]
 	given    map[org.Key]*wire.Rescued
+	arrivals circle.Arrivals
 	errs     map[org.Key]error // each hub's latest; nil until the first, and while it holds the request
 	broken   error             // no proof can be had
 	told     Progress
@@ -249,7 +253,7 @@ func (a *attempt) unfinished(err error) error {
 
 // combine returns the shares that some keepers' answers give, or nil. The log is all of theirs together.
 func (a *attempt) combine(given map[org.Key]*wire.Rescued) *Rescued {
-	rescued := &Rescued{List: a.List, Log: circle.Empty(a.circle)}
+	rescued := &Rescued{List: a.List, Log: circle.Empty(a.circle), Arrivals: maps.Clone(a.arrivals)}
 	for _, m := range given {
 		rescued.Log, _ = rescued.Log.Merge(m.Records) // It takes the valid ones.
 	}

@@ -86,6 +86,9 @@ func (a *attempt) ask(ctx context.Context, list *org.HubList, hub org.Hub) (give
 		case *wire.Awaiting:
 			a.hear(hub, m, shown)
 			return nil
+		case *wire.Arrivals:
+			a.update(func() { a.arrivals.Include(m.Joins) })
+			return nil
 		case *wire.Rescued:
 			given = m
 		}

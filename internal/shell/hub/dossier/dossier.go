@@ -59,6 +59,7 @@ type Dossier struct {
 
 	confirmations []Confirmation // sorted by eviction, then device
 	contacts      []Contact      // sorted by device
+	arrivals      []Contact      // sorted by record
 }
 
 // New returns the dossier of a circle of which nothing is known.
@@ -120,13 +121,17 @@ func (d *Dossier) with(root org.Key, log *circle.Log, logErr error, u Update, tr
 
 func (d *Dossier) takeContacts(contacts []Contact, news *Update) {
 	for _, c := range contacts {
+		if _, known := d.Log.Device(c.Device); !known {
+			d.takeArrival(c, news)
+			continue
+		}
 		old := d.Contact(c.Device)
 		merged := Contact{c.Device, max(c.Time, old.Time), old.Condition}
 		if c.Condition.Follows(old.Condition) && c.Condition.Valid() {
 			merged.Condition = c.Condition
 		}
 		merged.Condition = merged.Condition.withClaims(old.Condition, c.Condition)
-		if _, known := d.Log.Device(c.Device); known && merged != old {
+		if merged != old {
 			d.contacts = put(d.contacts, merged, compareContacts)
 			news.Contacts = append(news.Contacts, c)
 		}
@@ -147,7 +152,7 @@ func (d *Dossier) LastContact(device circle.DeviceID) int64 { return d.Contact(d
 
 // Since returns all of the dossier but the records that heads cover.
 func (d *Dossier) Since(heads []circle.RecordID) Update {
-	u := Update{Circle: d.Log.ID(), Records: d.Log.Since(heads), Confirmations: d.confirmations, Contacts: d.contacts}
+	u := Update{Circle: d.Log.ID(), Records: d.Log.Since(heads), Confirmations: d.confirmations, Contacts: slices.Concat(d.contacts, d.arrivals)}
 	for _, r := range d.Requests {
 		u.Requests = append(u.Requests, r.Marshal())
 	}

@@ -43,12 +43,17 @@ func (u *Update) AsOf(now time.Time) Update {
 
 // AsOf returns the dossier without the dates that have yet to come.
 func (d *Dossier) AsOf(now time.Time) *Dossier {
-	believed := contactsAsOf(d.contacts, now)
-	if believed == nil {
+	contacts, arrivals := contactsAsOf(d.contacts, now), arrivalsAsOf(d.arrivals, now)
+	if contacts == nil && arrivals == nil {
 		return d
 	}
 	next := *d
-	next.contacts = believed
+	if contacts != nil {
+		next.contacts = contacts
+	}
+	if arrivals != nil {
+		next.arrivals = arrivals
+	}
 	next.Digest = next.digest()
 	return &next
 }

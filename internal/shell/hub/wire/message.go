@@ -65,6 +65,7 @@ var kinds = []Message{
 	&Drain{},
 	&Lodge{}, &Rescue{}, &Awaiting{}, &Rescued{}, &ListRescues{}, &Rescues{}, &ApproveRescue{}, &ListStandbys{}, &Standbys{},
 	&Clock{},
+	&AskArrivals{}, &Arrivals{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
@@ -99,7 +100,7 @@ func Decode(frame []byte) (call uint64, m Message, err error) {
 		return 0, nil, ErrUnexpected
 	}
 	m = reflect.New(reflect.TypeOf(kinds[frame[0]-1]).Elem()).Interface()
-	if err := cbor.Unmarshal(frame[1+n:], m); err != nil {
+	if err := tuple.Decode(frame[1+n:], m); err != nil {
 		return 0, nil, fmt.Errorf("%w: %w", ErrUnexpected, err)
 	}
 	return call, m, nil

@@ -1,0 +1,45 @@
+package device
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/standby"
+)
+
+// suspects returns the keys other than this device's that go with one which was lost at some time, if that is given.
+// It also reports whether what that device has admitted shows the phrase to be known.
+func (o *Owner) suspects(ctx context.Context, log *circle.Log, lost circle.DeviceID, since time.Time) (_ []circle.Device, phraseKnown bool) {
+	if since.IsZero() {
+		return nil, false
+	}
+	word, _ := o.d.keepersWord()
+	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word), Arrivals: o.arrivals(ctx, log)}
+	suspects := slices.DeleteFunc(loss.Suspects(log), func(d circle.Device) bool { return d.ID == o.d.id })
+	phraseKnown = standby.PhraseKnown(log, suspects)
+	going := []circle.DeviceID{lost}
+	for _, d := range suspects {
+		going = append(going, d.ID)
+	}
+	if len(o.standbyLosses(log, going...)) > 0 { // The device must go at once, and the files need not.
+		suspects = slices.DeleteFunc(suspects, func(d circle.Device) bool { return log.Serves(d.ID) })
+	}
+	return suspects, phraseKnown
+}
+
+// arrivals returns when this device or its hub first held each join. It leaves out those by which this
+// device came in, since the owner who is at it has made them.
+func (o *Owner) arrivals(ctx context.Context, log *circle.Log) circle.Arrivals {
+	all := o.d.contacts.arrivals(log, o.d.home.Now())
+	if hub := o.d.Hub(); hub != nil {
+		ctx, cancel := context.WithTimeout(ctx, gatherWait)
+		defer cancel()
+		all.Include(hub.Arrivals(ctx))
+	}
+	for _, join := range log.Lineage(o.d.id) {
+		delete(all, join.ID)
+	}
+	return all
+}
