@@ -45,7 +45,7 @@ func Unmarshal(data []byte, ptr any, required int) error {
 	}
 	all := fields(ptr)
 	for i, field := range all[:min(len(all), len(elements))] {
-		if err := cbor.Unmarshal(elements[i], field.Addr().Interface()); err != nil {
+		if err := Decode(elements[i], field.Addr().Interface()); err != nil {
 			return err
 		}
 	}

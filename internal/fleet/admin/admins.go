@@ -130,6 +130,9 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 			if cert.Key == co.self.cert.Key {
 				return errors.New("the admin who holds the root key cannot be revoked")
 			}
+			if len(d.running) > 0 && co.self.register.ClosedAt(cert.Key) == 0 { // Without a hub, this home may lack many honest ones.
+				d.closing = append(d.closing, cert.Key)
+			}
 			if co.self.register.IsAdmin(cert) {
 				d.Revoked = append(d.Revoked, cert.Key)
 				d.Admins = slices.DeleteFunc(d.Admins, func(id org.CertID) bool { return id == cert.ID() })
@@ -137,7 +140,9 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 		}
 		return nil
 	})
-	if err != nil {
+	if errors.Is(err, ErrUnpublished) {
+		return fmt.Errorf("%w. Run this again then, or what that admin grants at a hub which has yet to hear may stand", err)
+	} else if err != nil {
 		return err
 	}
 	err = co.logs.inherit(ctx, &before)

@@ -138,11 +138,21 @@ func (h *hubLists) signNext(k *keys, edit func(*draft) error) (*org.HubList, err
 	next, err := d.Sign(k.roots()...)
 	if err != nil {
 		return nil, err
-	} else if err := h.self.register.Take(d.change.SignAsRoot(next, k.roots()...)); err != nil {
+	} else if err := h.self.register.Take(append(h.closings(d, next, k), d.change.SignAsRoot(next, k.roots()...))...); err != nil {
 		return nil, err
 	}
 	_ = disk.WriteFile(h.self.home.dir, hubsFile, next.Marshal()) // The notice has the list, so the change stands.
 	return next, nil
+}
+
+// closings returns the notices that close the grants of the admins whom a draft revokes.
+func (h *hubLists) closings(d *draft, next *org.HubList, k *keys) (notices [][]byte) {
+	for _, admin := range d.closing {
+		for _, part := range h.self.register.Closing(admin, d.change.Time) {
+			notices = append(notices, part.SignAsRoot(next, k.roots()...))
+		}
+	}
+	return notices
 }
 
 // newDraft begins the list that follows the one in the home, which the caller has locked.

@@ -22,7 +22,8 @@ type draft struct {
 	change  org.Statement
 	root    ed25519.PrivateKey
 	running []reply[standing]
-	stale   bool // the last list lacks what another has said, or shares its serial
+	closing []org.Key // the admins whose grants stand only if this home has them
+	stale   bool      // the last list lacks what another has said, or shares its serial
 }
 
 // askStanding first gives the hub the newest list.

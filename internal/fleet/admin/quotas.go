@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"lockbox/internal/base/text"
 	"lockbox/internal/rules/org"
 )
+
+// lastDate is later than any clock, right or wrong, and leaves room for every notice that could follow.
+const lastDate = 1 << 62
 
 // ErrNotLarger refuses a user's quota that would change nothing.
 var ErrNotLarger = errors.New("a user's own quota must be larger than every circle's")
@@ -93,8 +95,10 @@ func (st *Staff) SetQuota(ctx context.Context, user string, size int64) (Quota, 
 		return q, nil
 	}
 	allotted := org.Statement{Kind: org.Allotted, Time: time.Now().Unix(), User: user, DepotSize: size}
-	if last := st.self.register.Allotment(user); last != nil {
-		allotted.Time = max(allotted.Time, min(last.Time, math.MaxInt64-1)+1)
+	if last := st.self.register.Allotment(user); last != nil && last.Time < lastDate {
+		allotted.Time = max(allotted.Time, last.Time+1)
+	} else if last != nil && st.self.register.IsAdmin(last.Admin) {
+		return Quota{}, fmt.Errorf("nothing was signed, since %q has set that quota under a date that no other can follow: revoke that admin first", last.Admin.Name)
 	}
 	if err := st.self.register.Take(allotted.SignAsAdmin(st.self.cert, st.self.key)); err != nil {
 		return Quota{}, err
@@ -102,5 +106,9 @@ func (st *Staff) SetQuota(ctx context.Context, user string, size int64) (Quota, 
 	if partial, err = st.pool.consult(ctx); err != nil {
 		return Quota{}, fmt.Errorf("the quota is signed, and will reach the hubs with this admin's next command: %w", err)
 	}
-	return st.KnownQuota(user), partial.Err()
+	q := st.KnownQuota(user)
+	if q.Given != size {
+		return q, fmt.Errorf("another admin's quota for %s has a later date, and stands: run this again", text.Safe(user))
+	}
+	return q, partial.Err()
 }

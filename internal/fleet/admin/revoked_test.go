@@ -219,3 +219,30 @@ func TestDisksThatWereReplacedInTurnExcuseNoRevokedAdmin(t *testing.T) {
 		wantRefused(t, found(o, "laptop", must.Get(sam.Staff.Enrol("cy"))), "revoked before a hub had heard")
 	})
 }
+
+func TestARevokedAdminFoundsNothingByWayOfAHubThatIsCutOff(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		sam := adminOn(t, o, "sam")
+		honest := must.Get(sam.Staff.Enrol("bob"))
+		must.Get(sam.Colleagues.Admins(t.Context()))
+		o.Cut("hub1", "hub2", "hub3", "admin")
+		for _, host := range []string{"sam", "early"} {
+			o.Cut(host, "hub2", "hub3")
+		}
+		o.Pass(time.Minute)
+		_ = o.Admin.Colleagues.Revoke(t.Context(), "sam") // It says that one hub has not been asked.
+		o.Pass(5 * time.Second)
+		late := must.Get(sam.Staff.Enrol("ann"))
+		backdated := must.Get(sam.Staff.Enrol("cy"))
+		_ = sam.Operator.Announce(t.Context())
+		early := foundAt(o, time.Now().Add(-time.Hour).Unix(), "early", backdated)
+		o.Pass(time.Minute)
+		wantConnected(t, early)
+		o.Check(sam.Close())
+		o.Heal()
+		o.Pass(2 * time.Minute)
+		wantRefused(t, early, "revoked before a hub had heard")
+		wantRefused(t, found(o, "laptop", late), "revoked before a hub had heard")
+		wantConnected(t, found(o, "pc", honest))
+	})
+}

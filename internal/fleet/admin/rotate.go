@@ -92,6 +92,7 @@ func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Hando
 func (b base) carryOver(d *draft, k *keys) (h Handover) {
 	known := map[org.Key]bool{b.self.cert.Key: true}
 	d.Admins, d.Revoked = nil, append(d.Revoked, b.self.cert.Key)
+	d.closing = []org.Key{b.self.cert.Key}
 	for _, data := range k.Certified {
 		if c, err := org.DecodeCert(data); err == nil && !known[c.Key] && b.self.register.IsAdmin(c) {
 			known[c.Key], d.Admins, h.Admins = true, append(d.Admins, c.ID()), append(h.Admins, c.Name)
@@ -100,6 +101,7 @@ func (b base) carryOver(d *draft, k *keys) (h Handover) {
 	for _, c := range b.self.register.Admins() {
 		if !known[c.Key] && b.self.register.IsAdmin(c) {
 			d.Revoked, h.Strangers = append(d.Revoked, c.Key), append(h.Strangers, c.Name)
+			d.closing = append(d.closing, c.Key)
 		}
 	}
 	for _, hub := range d.Hubs {
@@ -150,6 +152,7 @@ func (b base) handOver(d *draft, k *keys) error {
 		again.Time = max(at, bounded.Time+1)
 		k.Rotation = append(k.Rotation, again.SignAsRoot(list, k.roots()...))
 	}
+	k.Rotation = append(k.Rotation, b.lists.closings(d, list, k)...)
 	return nil
 }
 

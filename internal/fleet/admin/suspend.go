@@ -35,6 +35,14 @@ func (st *Staff) IsEnrolled(user string) bool {
 	return len(st.self.register.Entries(user)) > 0 && !st.IsOffboarded(user)
 }
 
+// EnrolledNames returns the name of each enrolment that the register lists.
+func (st *Staff) EnrolledNames() (names []string) {
+	for _, e := range st.self.register.Entries("") {
+		names = append(names, e.Name)
+	}
+	return names
+}
+
 // IsInUse is IsEnrolled, but also asks the hubs for a circle whose enrolment is not listed.
 func (st *Staff) IsInUse(ctx context.Context, user string) (bool, error) {
 	if err := st.confirmTurns(ctx); err != nil || st.IsOffboarded(user) || st.IsEnrolled(user) {

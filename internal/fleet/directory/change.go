@@ -3,12 +3,9 @@ package directory
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"lockbox/internal/fleet/admin"
@@ -47,7 +44,10 @@ func (d *Directory) current(r *record) Person {
 }
 
 // Get returns the person who has an id.
-func (d *Directory) Get(id string) (Person, error) {
+func (d *Directory) Get(ctx context.Context, id string) (Person, error) {
+	if err := d.recall(ctx, id); err != nil {
+		return Person{}, unknownOr(err)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r := d.people.find(d.people.byID, id); r != nil {
@@ -94,44 +94,40 @@ func (d *Directory) List(skip, count int) (page []Person, total int) {
 
 // Create is Update for a new person, who is active unless edit says otherwise.
 func (d *Directory) Create(ctx context.Context, edit func(*Person) error) (Person, error) {
-	return d.change(ctx, nil, func(r *record) error { return edit(&r.Person) })
+	return d.change(ctx, nil, func(r *record) error {
+		err := edit(&r.Person)
+		r.ID = newID(r.UserName)
+		return err
+	})
 }
 
 // Update changes a person, and returns once any suspension or reinstatement that
 // follows is confirmed. The error is edit's, a refusal, ErrUnheard or the disk's.
 func (d *Directory) Update(ctx context.Context, id string, edit func(*Person) error) (Person, error) {
-	p, err := d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
-	if errors.Is(err, ErrUnknown) && d.hasLost(id) { // It is "unknown" that makes a directory create them again.
-		d.Log.Warn("the directory changed a user whom this home has lost, so nobody is suspended", "id", id)
-		err = fmt.Errorf("%w: %w", err, ErrLost)
+	if err := d.recall(ctx, id); err != nil {
+		trial := Person{ID: id, Active: true}
+		_ = edit(&trial) // It may fail for want of what has been lost.
+		if trial.Active {
+			err = unknownOr(err)
+		}
+		return Person{}, err
 	}
-	return p, err
+	return d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
 }
 
 // Delete deactivates a person, and forgets all but their user names and externalId.
 func (d *Directory) Delete(ctx context.Context, id string) error {
+	if err := d.recall(ctx, id); err != nil {
+		return err
+	}
 	_, err := d.change(ctx, &id, func(r *record) error {
 		r.Person, r.Deleted = Person{ID: r.ID, UserName: r.UserName}, true
 		return nil
 	})
 	if errors.Is(err, ErrUnknown) && d.isUnheard(id) { // A directory takes "unknown" for success.
 		return cmp.Or(d.deliver(context.WithoutCancel(ctx)), err)
-	} else if errors.Is(err, ErrUnknown) && d.hasLost(id) {
-		d.Log.Warn("the directory deleted a user whom this home has lost, so nobody is suspended", "id", id)
-		return ErrLost
 	}
 	return err
-}
-
-func newID() string { return strings.ToLower(rand.Text()) }
-
-var issuedID = regexp.MustCompile(`^[a-z2-7]{26,}$`)
-
-// hasLost reports whether an id is one of newID's, and no record's. The records of the deleted are kept for ever.
-func (d *Directory) hasLost(id string) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return issuedID.MatchString(id) && !slices.ContainsFunc(d.people.records, func(r *record) bool { return r != nil && r.ID == id })
 }
 
 func (d *Directory) isUnheard(id string) bool {
@@ -175,7 +171,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.Now().UTC().Truncate(time.Second)
-	old := &record{Person: Person{ID: newID(), Active: true, Created: now}, place: len(d.people.records)}
+	old := &record{Person: Person{Active: true, Created: now}, place: len(d.people.records)}
 	if id != nil {
 		old = d.people.find(d.people.byID, *id)
 	}

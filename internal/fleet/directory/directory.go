@@ -45,6 +45,7 @@ type Directory struct {
 	renamed map[int]bool // and of those whose names the register may lack
 	naming  *rate.Limiter
 
+	tags    tags
 	courier courier
 	// Only the goroutine that offboards uses these.
 	unjudged  []int // places, for judgeNames

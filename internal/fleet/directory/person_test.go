@@ -228,7 +228,10 @@ func TestDeletingSomeoneWhomTheHomeHasLostIsNoSuccess(t *testing.T) {
 		restore()
 		c.expectError(c.remove("bob"), directory.ErrLost)
 		c.expectError(c.setActive(false, "bob"), directory.ErrLost)
-		c.expectError(c.setActive(false, "bob"), directory.ErrUnknown)
+		c.expectError(c.setActive(true, "bob"), directory.ErrUnknown)
+		if errors.Is(c.setActive(false, "bob"), directory.ErrUnknown) {
+			c.t.Error("a deactivation is answered as if there were nobody")
+		}
 		c.expectError(c.remove("ann"), directory.ErrUnknown)
 		c.expectError(c.Delete(c.t.Context(), "bob"), directory.ErrUnknown)
 	})

@@ -12,6 +12,7 @@ import (
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/shell/hub/dossier"
 )
 
@@ -27,7 +28,7 @@ const (
 func (s *store) keepSeats(ctx context.Context, home disk.FS) {
 	var noted []dossier.Update
 	data, _ := disk.ReadFile(home, seatsFile) // Without it, some last contacts are earlier than they could be.
-	_ = cbor.Unmarshal(data, &noted)
+	_ = tuple.Decode(data, &noted)
 	for _, u := range noted {
 		if r := s.find(u.Circle); r != nil {
 			r.touch(u.Contacts...)

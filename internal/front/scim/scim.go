@@ -61,7 +61,7 @@ func Handler(open func() (*directory.Directory, error)) http.Handler {
 }
 
 func get(d *directory.Directory, r *http.Request) (any, error) {
-	p, err := d.Get(r.PathValue("id"))
+	p, err := d.Get(r.Context(), r.PathValue("id"))
 	return userOf(r, p), err
 }
 

@@ -2,6 +2,8 @@ package scim
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -34,7 +36,7 @@ func search(d *directory.Directory, r *http.Request) (any, error) {
 	var total int
 	if !query.Has("filter") {
 		people, total = d.List(start-1, count)
-	} else if people, err = matching(d, query.Get("filter")); err != nil {
+	} else if people, err = matching(r.Context(), d, query.Get("filter")); err != nil {
 		return nil, err
 	} else {
 		total, people = len(people), people[min(start-1, len(people)):]
@@ -46,7 +48,7 @@ func search(d *directory.Directory, r *http.Request) (any, error) {
 	return listOf(users, start, total), nil
 }
 
-func matching(d *directory.Directory, filter string) ([]directory.Person, error) {
+func matching(ctx context.Context, d *directory.Directory, filter string) ([]directory.Person, error) {
 	attribute, value, err := parseEquality(filter)
 	switch wanted, isText := value.(string); {
 	case err != nil:
@@ -56,10 +58,11 @@ func matching(d *directory.Directory, filter string) ([]directory.Person, error)
 	case isText && attribute == "externalid":
 		return d.WithExternalID(wanted), nil
 	case isText && attribute == "id":
-		if p, err := d.Get(wanted); err == nil {
-			return []directory.Person{p}, nil
+		p, err := d.Get(ctx, wanted)
+		if errors.Is(err, directory.ErrUnknown) {
+			return nil, nil
 		}
-		return nil, nil
+		return []directory.Person{p}, err
 	}
 	return nil, invalid("invalidFilter", "a filter must compare userName, externalId or id with a string")
 }

@@ -103,6 +103,7 @@ func OfNotice(n *org.Notice, nameOf func(org.Key) string) (events []Event) {
 		for _, turn := range n.Turns {
 			add("user.reinstate", Event{User: turn.Name})
 		}
+	case org.Closed: // It is a part of a revocation.
 	default:
 		detail := fmt.Sprintf("a notice of kind %d", n.Kind)
 		for _, u := range n.Users {

@@ -70,6 +70,8 @@ type Statement struct {
 	Upheld   []NoticeID `cbor:"50,keyasint,omitempty"` // then, the notices of earlier root keys that stand
 
 	Bounds *Bounds `cbor:"55,keyasint,omitempty"`
+
+	Total int `cbor:"62,keyasint,omitempty"` // as Closed says
 }
 
 // An Enrollee is a user, and the key of one enrolment.
@@ -188,7 +190,7 @@ func (n *Notice) wellFormed(signature []byte) bool {
 		return n.Admin != nil && n.Admin.Role.Covers(Auditor) && bytes.Equal(n.raw, CertNotice(n.Admin))
 	case Listed:
 		return n.List != nil && bytes.Equal(n.raw, ListNotice(n.List))
-	case Released:
+	case Released, Closed:
 		return signed && n.List != nil && len(n.Keys) == 1
 	case Bounded:
 		return signed && n.List != nil && n.Bounds != nil && n.Bounds.Check() == nil

@@ -87,15 +87,8 @@ func (r *Register) follow(notices []held) {
 	for _, n := range byRoot {
 		narrowed = r.authority.learn(n) || narrowed
 	}
-	if !narrowed || !slices.ContainsFunc(r.lists.grounds, func(n *org.Notice) bool { return !r.authority.keeps(n) }) {
-		return
-	}
-	before := slices.SortedFunc(maps.Values(r.notices), func(a, b held) int { return Compare(a.Notice, b.Notice) })
-	r.contents = newContents()
-	for _, n := range before {
-		if r.authority.keeps(n.Notice) {
-			r.add(n.Notice, n.heard)
-		}
+	if narrowed && slices.ContainsFunc(r.lists.grounds, func(n *org.Notice) bool { return !r.authority.keeps(n) }) {
+		r.rebuild()
 	}
 }
 

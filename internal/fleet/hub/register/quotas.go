@@ -15,21 +15,56 @@ type quotas struct {
 	sized    *org.Notice            // the last of that kind
 	allotted map[string]*org.Notice // likewise, by the user's folded name
 	changes  int
+
+	offered []*org.Notice     // all of kind Allotted
+	revoked map[org.Key]int64 // when each admin first was
+}
+
+func newQuotas() quotas {
+	return quotas{allotted: map[string]*org.Notice{}, revoked: map[org.Key]int64{}}
 }
 
 func (q *quotas) add(n *org.Notice) {
-	if n.Kind == org.Sized && (q.sized == nil || Compare(n, q.sized) > 0) {
+	switch {
+	case n.Kind == org.Sized && (q.sized == nil || Compare(n, q.sized) > 0):
 		q.sized = n
 		q.changes++
-	} else if n.Kind == org.Allotted && replacesAllotment(n, q.allotted[dossier.Fold(n.User)]) {
+	case n.Kind == org.Allotted:
+		q.offered = append(q.offered, n)
+		q.weigh(n)
+	case n.Kind == org.Relisted && q.noteRevoked(n):
+		clear(q.allotted)
+		for _, offered := range q.offered {
+			q.weigh(offered)
+		}
+	}
+}
+
+// noteRevoked reports whether a change of the list is the earliest known to revoke some admin.
+func (q *quotas) noteRevoked(n *org.Notice) (news bool) {
+	for _, admin := range n.List.RevokedAdmins() {
+		if at, known := q.revoked[admin]; !known || n.Time < at {
+			q.revoked[admin], news = n.Time, true
+		}
+	}
+	return news
+}
+
+// weigh keeps the later of two allotments, and the smaller of two with one date.
+func (q *quotas) weigh(n *org.Notice) {
+	last := q.allotted[dossier.Fold(n.User)]
+	if last == nil || cmp.Or(cmp.Compare(q.date(n), q.date(last)), cmp.Compare(n.Time, last.Time), cmp.Compare(last.DepotSize, n.DepotSize), Compare(n, last)) > 0 {
 		q.allotted[dossier.Fold(n.User)] = n
 		q.changes++
 	}
 }
 
-// replacesAllotment prefers the smaller of two with one date, so that no date makes a quota last for ever.
-func replacesAllotment(n, last *org.Notice) bool {
-	return last == nil || cmp.Or(cmp.Compare(n.Time, last.Time), cmp.Compare(last.DepotSize, n.DepotSize), Compare(n, last)) > 0
+// date puts a revoked admin's notice before the revocation, so that no date of theirs makes a quota last for ever.
+func (q *quotas) date(n *org.Notice) int64 {
+	if at, revoked := q.revoked[n.Admin.Key]; revoked {
+		return min(n.Time, at-1)
+	}
+	return n.Time
 }
 
 // DepotSize returns the bytes that each circle may hold at a depot, and when that was set, or 0.

@@ -52,10 +52,17 @@ type contents struct {
 	lists   lists
 	roll    roll
 	quotas  quotas
+
+	closings        closings
+	closingsChanged bool                  // since the notices were last judged by them
+	void            map[org.NoticeID]bool // the grants that they leave out
 }
 
 func newContents() contents {
-	return contents{notices: map[org.NoticeID]held{}, lists: newLists(), roll: newRoll(), quotas: quotas{allotted: map[string]*org.Notice{}}}
+	return contents{
+		notices: map[org.NoticeID]held{}, lists: newLists(), roll: newRoll(), quotas: newQuotas(),
+		closings: closings{}, void: map[org.NoticeID]bool{},
+	}
 }
 
 // Open reads the register in a home, and makes one if there is none.
@@ -81,6 +88,7 @@ func (r *Register) Refresh() error {
 			r.add(n.Notice, n.heard)
 		}
 	}
+	r.followClosings()
 	return err
 }
 
@@ -122,6 +130,7 @@ func (r *Register) enter(notices ...[]byte) (err error) {
 			r.unsaved, news = append(r.unsaved, n.Marshal()), append(news, n.Notice)
 		}
 	}
+	r.followClosings()
 	r.mu.Unlock()
 	for _, n := range news {
 		if r.Entered != nil {
@@ -136,29 +145,35 @@ func (r *Register) add(n *org.Notice, heard int64) (news bool) {
 		return false
 	}
 	r.notices[n.ID], r.ids = held{n, heard}, nil
+	pace.Poke(r.changed)
+	if r.closings.voids(n) {
+		r.void[n.ID] = true
+		return true
+	} else if n.Kind == org.Closed {
+		r.closings.add(n)
+		r.closingsChanged = true
+	}
 	r.lists.add(n)
 	r.quotas.add(n)
 	r.roll.add(n, heard)
-	pace.Poke(r.changed)
 	return true
 }
 
-// Save writes all that is unsaved as one file, so callers that wait share a sync.
+// Save writes all that is unsaved together, so callers that wait share a sync.
 func (r *Register) Save() error {
 	r.saving <- struct{}{}
 	defer func() { <-r.saving }()
 	r.mu.RLock()
 	unsaved := r.unsaved
 	r.mu.RUnlock()
-	if len(unsaved) == 0 {
-		return nil
+	for part := range slices.Chunk(unsaved, noticesInFile) {
+		if err := r.shelf.write(batch{Heard: time.Now().Unix(), Notices: part}); err != nil {
+			return fmt.Errorf("save the register: %w", err)
+		}
+		r.mu.Lock()
+		r.unsaved = r.unsaved[len(part):]
+		r.mu.Unlock()
 	}
-	if err := r.shelf.write(batch{Heard: time.Now().Unix(), Notices: unsaved}); err != nil {
-		return fmt.Errorf("save the register: %w", err)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.unsaved = r.unsaved[len(unsaved):]
 	return nil
 }
 

@@ -13,10 +13,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/org"
 )
 
-const shelfDir = "register"
+const (
+	shelfDir = "register"
+	// noticesInFile is as many as every release can read back.
+	noticesInFile = 1 << 16
+)
 
 // A shelf is a directory of files that never change. Each is named after its
 // digest, so processes need no lock and damage shows.
@@ -62,15 +67,19 @@ func (s *shelf) read(visit func(held)) error {
 
 func (s *shelf) decode(name string) (notices []held, err error) {
 	data, err := disk.ReadFile(s.fsys, shelfDir+"/"+name)
+	if err != nil || name != fileName(data) {
+		return nil, err
+	}
 	var b batch
-	if err == nil && name == fileName(data) && cbor.Unmarshal(data, &b) == nil {
-		for _, data := range b.Notices {
-			if n, err := org.DecodeNotice(data); err == nil {
-				notices = append(notices, held{n, b.Heard})
-			}
+	if err := tuple.Decode(data, &b); err != nil { // It is as it was written, so it may be the only copy.
+		return nil, fmt.Errorf("%s/%s is undamaged, but cannot be decoded: %w", shelfDir, name, err)
+	}
+	for _, data := range b.Notices {
+		if n, err := org.DecodeNotice(data); err == nil {
+			notices = append(notices, held{n, b.Heard})
 		}
 	}
-	return notices, err
+	return notices, nil
 }
 
 func (s *shelf) write(b batch) error {

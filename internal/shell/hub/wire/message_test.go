@@ -48,3 +48,15 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestAMessageWithAnEntryForEachOfAFleetIsDecoded(t *testing.T) {
+	const fleet = 200_000
+	_, m, err := Decode(Encode(1, &Index{Entries: make([]Entry, fleet)}))
+	if index, err := As[Index](m, err); err != nil || len(index.Entries) != fleet {
+		t.Errorf("an index: %v", err)
+	}
+	_, m, err = Decode(Encode(1, &Spend{Removals: make([]Removal, fleet)}))
+	if spend, err := As[Spend](m, err); err != nil || len(spend.Removals) != fleet {
+		t.Errorf("a list's removals: %v", err)
+	}
+}
