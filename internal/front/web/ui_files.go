@@ -63,7 +63,9 @@ func (u ui) files(r *http.Request) (page, error) {
 		Trail   []string
 		Entries window[row]
 		Awaited string
-	}{dir, trail(dir), windowAt(r, "from", rows, listed.From, listed.Total), status.AwaitedPins()}), err
+		// SomeDeposited says that a file which no other member has may be in the depot. No listing says which are.
+		SomeDeposited bool
+	}{dir, trail(dir), windowAt(r, "from", rows, listed.From, listed.Total), status.AwaitedPins(), status.Deposited > 0}), err
 }
 
 // pin does not wait for the content. The pages say what has yet to arrive.

@@ -2,6 +2,7 @@ package web
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/url"
 	"time"
@@ -46,6 +47,9 @@ func (u ui) recover(r *http.Request) (string, error) {
 		return "", err
 	}
 	if r.URL.Query().Has("discard") {
+		if r.PostFormValue("sure") == "" {
+			return "", errors.New("nothing was dropped: first tick the box, to say that none of these is yours")
+		}
 		_, err = u.client.Discard(r.Context(), left)
 		return address("", "done", "discarded"), asStale(err)
 	}

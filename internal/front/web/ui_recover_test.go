@@ -29,6 +29,10 @@ func TestUIRecoversAndDropsWhatLostDevicesLeft(t *testing.T) {
 
 	b := browse(t, w, serve(t, desktop, "ui"))
 	b.sees("Safe to close the lid", "in the depot", "laptop left 1 change")
+	b.press("Files")
+	b.sees("one copy")
+	b.lacks("only here")
+	b.press("Overview")
 	b.press("Recover changes by laptop")
 	b.sees("<b>thesis")
 	b.inspect("recover")
@@ -38,6 +42,10 @@ func TestUIRecoversAndDropsWhatLostDevicesLeft(t *testing.T) {
 
 	b.press("Recover changes by tablet")
 	b.sees("ransom")
+	b.eval(`(document.querySelector("[name=sure]").required = false) || ""`)
+	b.press("Drop them for good")
+	b.sees("othing was dropped", "ransom")
+	b.fill("None of these is mine", " ")
 	b.press("Drop them for good")
 	b.sees("The changes are dropped")
 	desktop.Await("has nothing left to decide", func(s api.Status) bool { return len(s.Left) == 0 && s.Files == 2 })

@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"lockbox/internal/front/api"
 	"lockbox/test/bubble"
@@ -191,4 +193,27 @@ func TestAFormsTimeCountsFromItsLastByte(t *testing.T) {
 			t.Errorf("an action that hung ended with %v", err)
 		}
 	})
+}
+
+func TestLeavingThePageDuringAnUploadAsksFirst(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	laptop := w.Circle("laptop")[0]
+	b := browse(t, w, serve(t, laptop, "ui")+"files")
+	content := proctest.Random(3 << 20)
+	b.choose(w.WriteFile("up/report", content))
+	b.reach("Upload")
+	b.eval(`addEventListener("beforeunload", () => setTimeout(() => document.querySelector('nav a[href="./"]').click(), 500), {once: true}) ?? ""`)
+	dialogs := chromedp.Events(b.ctx, cdppage.JavascriptDialogOpening)
+	laptop.Pause()
+	b.do(chromedp.KeyEvent(kb.Enter))
+	for _, err := range dialogs {
+		check(t, err)
+		break
+	}
+	_, err := chromedp.Call(b.ctx, cdppage.HandleJavaScriptDialog, cdppage.HandleJavaScriptDialogParams{Accept: false})
+	check(t, err)
+	laptop.Resume()
+	b.sees("Uploaded to this device")
+	wantContent(t, laptop, "report", content)
 }

@@ -164,6 +164,24 @@ document.addEventListener("submit", (event) => {
   send(event.target);
 });
 
+// Leaving the page ends an upload. The upload is itself a leaving, which must pass.
+let leavings = 0;
+document.addEventListener("submit", (event) => {
+  if (event.target instanceof Element && event.target.hasAttribute("data-names"))
+    addEventListener("beforeunload", askBeforeLeaving);
+});
+
+/** @param {BeforeUnloadEvent} event */
+function askBeforeLeaving(event) {
+  leavings++;
+  if (leavings > 1) event.preventDefault();
+}
+
+addEventListener("pageshow", () => {
+  leavings = 0;
+  removeEventListener("beforeunload", askBeforeLeaving);
+});
+
 // A browser sends a quote in a file's name as %22, and %22 as that too.
 document.addEventListener(
   "formdata",
