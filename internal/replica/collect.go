@@ -86,7 +86,7 @@ func (s *upkeeper) blind() bool {
 // What is left of a damaged copy may be all that can mend another.
 func (s *upkeeper) unkept() causal.Set {
 	r := s.r
-	dots := r.wants.Unfit.Minus(r.wants.damaged).Union(r.cache.unkept())
+	dots := r.wants.Unfit.Minus(r.wants.damaged).Union(r.cache.unkept()).Union(r.abandoned())
 	return dots.Minus(r.archive.own(dots.Intersect(r.archive.firm.Pending())))
 }
 

@@ -48,3 +48,22 @@ func TestADeviceDepositsWhereItCannotCollect(t *testing.T) {
 	w.visit(a)
 	a.wantFile("ours", ours)
 }
+
+// noRules is the Minder of a folder that has no ignore rules.
+type noRules struct{ Minder }
+
+func (noRules) Wake() {}
+
+func TestNewFilesDoNotWaitForADepotThatCannotReadItsStore(t *testing.T) {
+	w, n := newTown(t, "a", "b")
+	b := n[1]
+	w.visit(n[0], func() { n[0].put("theirs", random(5000)) })
+	b.SetMinder(noRules{})
+	l := w.dial(b)
+	b.DepotUnreachable()
+	l.session = b.ConnectToDeposit("hub", l)
+	l.reset.Store(false)
+	if w.run(time.Second); !b.knowsRules() {
+		t.Error("new files wait for rules that cannot be read")
+	}
+}

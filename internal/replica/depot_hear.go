@@ -61,6 +61,7 @@ func (r *Replica) noteReportsLost() {
 
 // noteMembers is called when there may be new members, or fewer.
 func (r *Replica) noteMembers() {
+	r.noteRemovals()
 	maps.DeleteFunc(r.depot.members, func(id circle.DeviceID, _ *deposit.Member) bool {
 		if r.book.Peer(id) == nil {
 			r.archive.rows.Delete(memberRow(id))

@@ -394,3 +394,19 @@ func TestAFileInPartsIsNamedAfterItHasGrown(t *testing.T) {
 		t.Fatalf("it names %q", got)
 	}
 }
+
+func TestDiscardedPartsLeaveTheCollectorsDisk(t *testing.T) {
+	w, n := tightTown(t, "laptop", "desktop")
+	laptop, desktop := n[0], n[1]
+	laptop.put("film", random(3*tight))
+	w.sit(laptop, desktop, laptop)
+	w.remove(desktop, laptop)
+	w.visit(desktop, func() {
+		must.Get(0, desktop.during(func(ctx context.Context) error {
+			_, err := desktop.DiscardLeft(ctx, laptop.self)
+			return err
+		}))
+	})
+	w.shift(desktop)
+	desktop.wantPacksUnder(1 << 20)
+}

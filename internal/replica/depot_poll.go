@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/causal"
@@ -26,6 +28,9 @@ type polling struct {
 	// pollSent is the number of the last that has left, and polled the depot's last answer.
 	pollSent uint64
 	polled   parcel.Polled
+	// census is the number of the last that is sent even with every member in reach, since a removed device may have deposited.
+	census   uint64
+	censusAt time.Time
 }
 
 // TakesPolls says that the depot is of a release that does. Call it before Next.
@@ -56,10 +61,56 @@ func (r *Replica) someAway() bool {
 }
 
 func (s *DepotSession) poll() {
-	if number := s.r.depot.polls.wanted(); s.takesPolls && !s.oneWay && s.pollSent < number && s.r.someAway() {
+	number := s.census
+	if wanted := s.r.depot.polls.wanted(); wanted > max(number, s.pollSent) && s.r.someAway() {
+		number = wanted
+	}
+	if s.takesPolls && !s.oneWay && s.pollSent < number {
 		s.pollSent = number
 		s.queue(lane.Urgent, &parcel.Poll{Number: number})
 	}
+}
+
+func (s *DepotSession) takeCensus() {
+	s.r.depot.polls.count++
+	s.census, s.censusAt = s.r.depot.polls.count, s.r.cfg.Now()
+	s.link.Wake(lane.Urgent)
+}
+
+// hasAnswered reports whether the depot has answered a poll, or is of a release that takes none.
+func (s *DepotSession) hasAnswered(poll uint64) bool { return !s.takesPolls || s.polled.Number >= poll }
+
+// isShortOfAnswers reports whether a keeper has failed to answer a sync's poll, or a recent census.
+func (s *DepotSession) isShortOfAnswers(poll uint64) bool {
+	recent := s.census != 0 && s.r.cfg.Now().Sub(s.censusAt) < 2*censusTime
+	return s.polled.Short && (poll != 0 || recent) || recent && !s.hasAnswered(s.census)
+}
+
+// censusTime is how long CollectAll waits for the other keepers. A depot takes under half of that to find one silent.
+const censusTime = 12 * time.Second
+
+// CollectAll is Collect for a caller that acts on what is not in the depot. It has the depot ask the other
+// keepers afresh. short says that one of them may hold more.
+func (r *Replica) CollectAll(ctx context.Context) (asked []string, short bool, err error) {
+	asked, err = r.Collect(ctx)
+	if err != nil || asked == nil {
+		return asked, true, err
+	}
+	var polled *DepotSession
+	var census uint64
+	until := r.cfg.Now().Add(censusTime)
+	err = r.clock.Await(ctx, func() (bool, error) {
+		s := r.depot.open()
+		if s != nil && s != polled {
+			s.takeCensus()
+			polled, census = s, s.census
+		}
+		answered := s != nil && s.hasAnswered(census) && s.collected && s.pressing == 0
+		short = !answered || s.polled.Short || r.depot.listing.Short
+		r.clock.SignalAt(until)
+		return answered || r.clock.Passed(until) || s == nil && !r.awaitsDepotPing(0), r.health.check()
+	})
+	return asked, short, err
 }
 
 // behindKeepers reports whether the depot has yet to get what the other keepers in its reach held at a poll.

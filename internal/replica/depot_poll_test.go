@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/parcel"
 )
 
 // syncUntilCut starts a sync on b, whose depot has a large file, and ends the session before the content has come.
@@ -58,4 +60,37 @@ func TestSyncThatASleepInterruptsAsksAgain(t *testing.T) {
 	w.stepUntil(func() bool { _, ok := a.Reached(barrier, Synced); return ok })
 	w.isolate(a)
 	a.wantFile("video", data)
+}
+
+// Nothing else shows a keeper to be silent in its first seconds.
+func TestWhatARemovedDeviceHasLeftIsKnownOnlyOnceEveryKeeperHasAnswered(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	desktop := n[1]
+	w.remove(desktop, n[0])
+	l := w.dial(desktop)
+	l.session.TakesPolls()
+	for _, silent := range []bool{true, false} {
+		if w.run(time.Second); !desktop.MayLackLeftWork() {
+			t.Fatal("it takes the listing for all")
+		}
+		asked := l.session.pollSent
+		w.others = append(w.others, func() bool {
+			number := l.session.pollSent
+			if asked == 0 || number <= asked {
+				return false
+			}
+			asked = 0
+			return l.session.Receive(lane.Urgent, new(parcel.Codec).Append(nil, &parcel.Polled{Number: number, Short: silent})) == nil
+		})
+		err := desktop.during(func(ctx context.Context) error {
+			_, short, err := desktop.CollectAll(ctx)
+			if short != silent || desktop.Depot().Short != silent {
+				t.Errorf("with a silent keeper %t, it is short %t: %+v", silent, short, desktop.Depot())
+			}
+			return err
+		})
+		if err != nil || desktop.MayLackLeftWork() != silent {
+			t.Fatalf("with a silent keeper %t: %v", silent, err)
+		}
+	}
 }

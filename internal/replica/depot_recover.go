@@ -190,6 +190,7 @@ func (x *recovery) takeCheckpoint(stalled []*arrival) bool {
 func (x *recovery) fetched() (bool, error) {
 	r, a, s := x.r, &x.r.archive, x.session
 	lacking := x.taken.Intersect(s.recovering).Intersect(a.bodies()).Minus(r.book.Content).Minus(r.cache.parked)
+	bare := lacking.Intersect(a.missing) // Nothing is asked for without an envelope.
 	switch durable := len(a.uncommitted(a.log.Frontier.Within(x.taken))) == 0; {
 	case len(lacking) == 0 && durable:
 		return true, nil
@@ -197,7 +198,7 @@ func (x *recovery) fetched() (bool, error) {
 		return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
 	case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
 		return true, errNoRoom
-	case durable && s.failed.Union(r.wants.Unfit).Includes(lacking):
+	case durable && s.failed.Union(r.wants.Unfit).Union(bare).Includes(lacking):
 		x.unshown = lacking
 		return true, nil
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -237,4 +238,29 @@ func TestADiscardGoesAheadOnceWhatAMembersSaveFollowsIsKnownToBeLost(t *testing.
 	if err := discard(); err != nil || len(heir.Status().Left) > 0 {
 		t.Errorf("the discard gives %v, and leaves %v", err, heir.Status().Left)
 	}
+}
+
+// A purge has left the laptop only the header of a version whose content it had deposited, and the successor is elsewhere.
+func TestRecoveryEndsThoughAVersionHasComeAsABareHeader(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop", "spare")
+	laptop, desktop, spare := n[0], n[1], n[2]
+	laptop.cfg.MergeAt = 4
+	laptop.reboot()
+	w.visit(laptop, func() { laptop.put("film", random(2<<20)) })
+	w.visit(desktop)
+	l := w.dial(desktop)
+	w.together(laptop, desktop, func() { laptop.put("film", random(2<<20)) })
+	w.run(time.Minute)
+	l.hangUp()
+	w.saveApart(laptop, 8, func(i int) { laptop.put(strconv.Itoa(i), random(10)) })
+	w.visit(desktop)
+	laptop.purgeBy((*Replica).ForcePurge)
+	w.shift(laptop)
+	w.remove(spare, laptop)
+	w.remove(spare, desktop)
+	w.visit(spare, func() {
+		if err := spare.recover(laptop); !errors.Is(err, ErrLeftIncomplete) {
+			t.Fatal(err)
+		}
+	})
 }

@@ -92,7 +92,7 @@ func (f *flow) hasLearnt() bool {
 
 // reviewMeetings is called when a flow may have caught up, or has ended.
 func (r *Replica) reviewMeetings() {
-	w, some := &r.withheld, r.depot.standsIn() && !r.depot.awaitsKeepers()
+	w, some := &r.withheld, r.depot.standsIn() && !r.depot.awaitsKeepers() || r.depot.onlyTakes() && r.catchUp.Filled
 	if w.minder == nil {
 		return
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -110,9 +111,19 @@ func leftByLeaver(r *replica.Replica) error {
 	return nil
 }
 
+// askKeepers gives them a moment to say what they hold now. One that takes longer counts as silent.
+func askKeepers(ctx context.Context, d *device.Device) {
+	ctx, cancel := context.WithTimeout(ctx, dialGrace)
+	defer cancel()
+	if d.Replica().Depot().Open > 0 {
+		_, _, _ = d.Replica().CollectAll(ctx) // The status tells of a failure.
+	}
+}
+
 // uncollected warns, before an act that rests on knowing all that the members have saved, if no depot has answered in full.
 func uncollected(d *device.Device, consequence string) []string {
-	if s := d.Status(); s.Depot.Partial && s.PeersOnline < len(s.Log.Members())-1 {
+	s := d.Status()
+	if unheard := s.PeersOnline < len(s.Log.Members())-1 || d.Replica().MayLackLeftWork(); unheard && (s.Depot.Partial || s.Depot.Short) {
 		return []string{"The depot cannot give all that the others may have left there just now, so this device may lack some. " + consequence}
 	} else if s.DepotState() == DepotPaused {
 		return []string{"This device is paused, so it may lack what the others have left in the depot. " + consequence}

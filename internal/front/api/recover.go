@@ -112,12 +112,12 @@ func (s *writer) legacy(r *http.Request) (l Legacy, err error) {
 			return l, badRequest("before must be an RFC 3339 time")
 		}
 	}
-	if asked, err := core.Collect(ctx); err != nil {
+	asked, short, err := core.CollectAll(ctx)
+	if err != nil {
 		return l, err
 	} else if len(asked) == 0 {
 		return l, core.WhyNoDepot()
 	}
-	short := core.Depot().Short // Before too, since that hub's parcels may come just after the list is made.
 	all, err := core.LeftBy(ctx, author.ID)
 	if err != nil {
 		return l, err

@@ -27,7 +27,7 @@ const (
 )
 
 // flags are the parameters that are true or false.
-var flags = []string{"attrs", "dry_run", "follow", "got", "outdated", "over", "parents", "recursive", "replace", "rules_first", "stubs"}
+var flags = []string{"attrs", "dry_run", "follow", "force", "got", "outdated", "over", "parents", "recursive", "replace", "rules_first", "stubs"}
 
 // taking refuses a request that has anything but what is named: a part that was
 // ignored might be the one that made it harmless.

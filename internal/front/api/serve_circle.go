@@ -176,6 +176,7 @@ func (s *circleServer) planEviction(r *http.Request) (EvictionPlan, error) {
 			return EvictionPlan{}, badRequest("since must be an RFC 3339 time")
 		}
 	}
+	askKeepers(r.Context(), s.device)
 	plan, err := s.device.Owner().PlanLoss(r.Context(), target.ID, since)
 	if err == nil { // The records that it gathered may have given another device that name.
 		_, err = findDevice(s.device, r.URL.Query().Get("device"))
@@ -258,6 +259,7 @@ func (s *circleServer) phrase(r *http.Request) (MembershipChange, error) {
 	return described, err
 }
 
-func (s *circleServer) planLeave(*http.Request) (LeavePlan, error) {
+func (s *circleServer) planLeave(r *http.Request) (LeavePlan, error) {
+	askKeepers(r.Context(), s.device)
 	return LeavePlan{append(uncollected(s.device, "If their authors are lost and no other member can open it, it is lost too."), s.device.Owner().PlanLeave()...)}, nil
 }

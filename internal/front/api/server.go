@@ -132,7 +132,7 @@ func routes(d *device.Device, mount Mount, down handler, log *slog.Logger) http.
 		"POST /v1/signer":           answer(circle.startSigner).taking(jsonBody),
 		"POST /v1/invitation":       answer(circle.inviteOutcome).taking(jsonBody),
 		"GET /v1/conflicts":         answer(reads.conflicts).taking(),
-		"POST /v1/purge/{path...}":  answer(writes.purge).taking(),
+		"POST /v1/purge/{path...}":  answer(writes.purge).taking("force"),
 		"POST /v1/pin/{path...}":    answer(writes.pin).taking("wait"),
 		"POST /v1/unpin/{path...}":  answer(writes.unpin).taking(),
 		"POST /v1/verify":           answer(reads.verify).taking(),

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"net/http"
+	"net/url"
 )
 
 // Purged is what forgetting some history has freed.
@@ -11,6 +12,8 @@ type Purged struct {
 	Bytes    int64 `json:"bytes"`
 	// Spared counts the versions that have to stay for now.
 	Spared int `json:"spared,omitempty"`
+	// ForOthers counts those of them that stay since another device may have renamed their files.
+	ForOthers int `json:"for_others,omitempty"`
 }
 
 // Purge forgets this device's history of a path and of all under it.
@@ -18,8 +21,17 @@ func (c *Client) Purge(ctx context.Context, path string) (Purged, error) {
 	return post[Purged](ctx, c, at("purge", path), nil)
 }
 
+// ForcePurge is Purge, even of what a device that is away may have renamed.
+func (c *Client) ForcePurge(ctx context.Context, path string) (Purged, error) {
+	return call[Purged](c, request(ctx, http.MethodPost, at("purge", path), url.Values{"force": {"true"}}, nil))
+}
+
 func (s *writer) purge(r *http.Request) (Purged, error) {
-	purged, err := s.files.History().Purge(r.Context(), r.PathValue("path"))
+	purge := s.files.History().Purge
+	if flag(r, "force") {
+		purge = s.files.History().ForcePurge
+	}
+	purged, err := purge(r.Context(), r.PathValue("path"))
 	return Purged(purged), err
 }
 

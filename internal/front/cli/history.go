@@ -17,6 +17,7 @@ import (
 type historyCmd struct {
 	Path  string `arg:"" optional:"" folder:"" help:"A path in the folder, even a deleted one."`
 	Purge bool   `help:"Forget this device's history of the path and all under it, or of the whole folder, and free its space."`
+	Force bool   `help:"With --purge: also forget what a device that is away may have renamed. If that device is lost, so is the file."`
 	Yes   bool   `short:"y" help:"With --purge: do not ask for confirmation."`
 }
 
@@ -29,7 +30,11 @@ func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) erro
 	if err := e.confirm(c.Yes, question); err != nil {
 		return err
 	}
-	purged, err := client.Purge(ctx, c.Path)
+	purge := client.Purge
+	if c.Force {
+		purge = client.ForcePurge
+	}
+	purged, err := purge(ctx, c.Path)
 	if err != nil {
 		return err
 	}
@@ -38,13 +43,16 @@ func (c *historyCmd) purge(ctx context.Context, e *env, client *api.Client) erro
 		if purged.Spared > 0 {
 			e.printf("Kept %s that a file may yet need. Purge again once every device has synced.", text.Count(purged.Spared, "version"))
 		}
+		if purged.ForOthers > 0 {
+			e.printf("A device that is away or removed may have renamed or changed %s. Switch it on, or `lockbox recover` it. --force frees them now, at the risk of losing that work.", text.Count(purged.ForOthers, "version"))
+		}
 	})
 }
 
 func (c *historyCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	if c.Purge {
 		return c.purge(ctx, e, client)
-	} else if c.Path == "" || c.Yes {
+	} else if c.Path == "" || c.Yes || c.Force {
 		return usageError(errors.New("use either `history PATH` or `history --purge [PATH] [--yes]`"))
 	}
 	revisions, err := client.History(ctx, c.Path)

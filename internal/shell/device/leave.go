@@ -72,13 +72,6 @@ func (o *Owner) Leave(ctx context.Context) (Change, error) {
 func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	const stall = 30 * time.Second
 	o.gather(ctx)
-	if _, err := o.d.replica.Collect(ctx); err != nil { // A parcel may build on what only this device has.
-		return err
-	}
-	if lost := o.d.replica.LeftOnlyFor(o.d.id); lost != nil {
-		return fmt.Errorf("this device has not left, because no other can open the last work of %s: run `lockbox recover %s` first, with --discard to drop it",
-			text.Safe(o.d.Log().Label(lost[0])), text.ShortID(lost[0].String()))
-	}
 	if err := o.d.files.SendMoved(ctx); err != nil {
 		return err
 	}
@@ -87,6 +80,8 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 	for synced := false; ; synced = true {
 		if o.d.replica.Paused() { // It can ask neither its members nor the depot.
 			return fmt.Errorf("it cannot hand its files over, because %w", replica.ErrPaused)
+		} else if err := o.checkLeftWork(ctx); err != nil {
+			return err
 		} else if err := o.d.replica.CollectEntrusted(ctx); err != nil {
 			return fmt.Errorf("this device has not left, because the depot has work that no other can collect: %w", err)
 		}
@@ -117,6 +112,27 @@ func (o *Owner) handOver(ctx context.Context, key ed25519.PrivateKey) error {
 			return err
 		}
 	}
+}
+
+// checkLeftWork collects, and fails while a removed device may have left work that has not been recovered. It does not
+// count on another member that can open that: the other may be leaving too, and the work may rest on this device's copy.
+func (o *Owner) checkLeftWork(ctx context.Context) error {
+	r := o.d.replica
+	if _, _, err := r.CollectAll(ctx); err != nil {
+		return err
+	}
+	lost := r.LeftOnlyFor(o.d.id)
+	for _, left := range r.Status().Left {
+		lost = append(lost, left.Device)
+	}
+	if lost != nil {
+		return fmt.Errorf("this device has not left, because no other is sure to open the last work of %s: run `lockbox recover %s` first, with --discard to drop it",
+			text.Safe(o.d.Log().Label(lost[0])), text.ShortID(lost[0].String()))
+	} else if r.MayLackLeftWork() {
+		return errors.New("this device has not left, because a hub could not be asked, and its depot may have a removed device's last work: " +
+			"try again once `lockbox doctor` reaches every hub, or evict this device from another")
+	}
+	return nil
 }
 
 // passOn waits until the members in reach have taken what only offline ones hold too.

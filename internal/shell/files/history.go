@@ -182,6 +182,15 @@ func unixNano(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) }
 // Purge forgets this device's history of path and of all under it, and returns once
 // the space is free. Other devices keep theirs.
 func (h History) Purge(ctx context.Context, path string) (replica.Purged, error) {
+	return h.purge(ctx, path, (*replica.Replica).Purge)
+}
+
+// ForcePurge is Purge, even of what a device that is away may have renamed.
+func (h History) ForcePurge(ctx context.Context, path string) (replica.Purged, error) {
+	return h.purge(ctx, path, (*replica.Replica).ForcePurge)
+}
+
+func (h History) purge(ctx context.Context, path string, forget func(*replica.Replica, context.Context, causal.Set) (replica.Purged, error)) (replica.Purged, error) {
 	l := &h.f.shared
 	var purged replica.Purged
 	past, err := readInSteps(l, func(p *folder.Plan, emit func(causal.Set)) error {
@@ -190,7 +199,7 @@ func (h History) Purge(ctx context.Context, path string) (replica.Purged, error)
 		return l.doubtHistory(err)
 	})
 	if err == nil {
-		purged, err = l.r.Purge(ctx, past[0])
+		purged, err = forget(l.r, ctx, past[0])
 	}
 	return purged, pathError("purge history of", path, err)
 }

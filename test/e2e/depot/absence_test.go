@@ -35,6 +35,24 @@ func TestTheLastDeviceThatCanRecoverDoesNotLeave(t *testing.T) {
 	reads(t, spare, "thesis", "finished")
 }
 
+func TestNoDeviceLeavesUnrecoveredWorkToAnother(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	o := w.Org(1)
+	devices := o.Circle("ada", "laptop", "desktop", "server")
+	laptop, desktop, server := devices[0], devices[1], devices[2]
+	desktop.Stop()
+	server.Stop()
+	laptop.Deposit("thesis", "finished")
+	laptop.Kill()
+	o.Admin.Run("admin", "evict", "ada", "laptop", "--yes")
+	for _, n := range []*node{desktop, server} {
+		n.Up()
+		n.Await("has found what is left", func(s api.Status) bool { return s.LeftBy(laptop.ID) == 1 })
+	}
+	says(t, desktop.Try(nil, "leave", "--yes"), 1, "has not left", "lockbox recover")
+}
+
 func TestANewCircleWarnsOfWhatIsUncollected(t *testing.T) {
 	h := newHome(t)
 	h.laptop.Deposit("thesis", "finished")
