@@ -159,7 +159,12 @@ func (b *browser) snapshot(l *listing, thread uint32) error {
 		view, held, asOf := l.dir.dir.view, b.heldNames(l.dir), b.notices.changes.Load()
 		b.mu.Unlock()
 		entries, err := view.List(b.ctx, "")
-		entries = slices.DeleteFunc(entries, func(e folder.Entry) bool { return held[e.Name] || e.IsDir() && hiddenFrom(thread, e.Name) })
+		b.mu.Lock()
+		halves := b.halvesIn(l.dir)
+		b.mu.Unlock()
+		entries = slices.DeleteFunc(entries, func(e folder.Entry) bool {
+			return held[e.Name] || halves[e.Name] || e.IsDir() && hiddenFrom(thread, e.Name)
+		})
 		names := append(make([]string, 0, 2+len(entries)+len(held)), ".", "..")
 		for i := range entries {
 			names = append(names, entries[i].Name)

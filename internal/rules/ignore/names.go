@@ -65,10 +65,16 @@ func DatabaseOf(name string) (string, bool) {
 	return database, database != ""
 }
 
+// unfinished matches the name under which a file is saved while it is still being written.
+var unfinished = regexp.MustCompile(`(?s)^(.*) \(unfinished [-0-9]+ [.0-9]+\)(.*)$`)
+
 // Originals returns the paths of the files for which a program would keep a working copy at name.
 func Originals(name string) []string {
 	if database, ok := DatabaseOf(name); ok {
 		return []string{database}
+	}
+	if parts := unfinished.FindStringSubmatch(path.Base(name)); parts != nil {
+		return beside(name, parts[1]+parts[2])
 	}
 	parts := workingCopy.FindStringSubmatch(path.Base(name))
 	if parts == nil {

@@ -128,6 +128,10 @@ func (d *leftover) place(ctx context.Context, r *Recovered) (db *Recovered, err 
 		r.at.name = as + sqlite.WAL
 		return d.copyOf(ctx, at, sum, as)
 	}
+	if half, ok := d.halfOf(ctx, r.at); ok && r.whole && d.mate == nil && !d.folder.Ignores(r.Lease) {
+		r.at, r.overHalf = half, true
+		return nil, nil
+	}
 	r.at.name = d.besideName(r, strings.TrimSuffix(r.at.name, d.suffix())) + d.suffix()
 	return nil, nil
 }

@@ -34,6 +34,7 @@ type leftover struct {
 	point              // the last that is whole
 	timely point       // the last that is not early
 	stored content.Ref // see kindStored
+	rests  bool        // it has that record
 	blank  bool        // it can be read, and has no whole state
 	// pin keeps the base from being collected, since history may not.
 	pin *replica.Lease
@@ -97,7 +98,7 @@ func (d *leftover) load() error {
 
 // under returns the content that the records change.
 func (d *leftover) under() content.Ref {
-	if d.stored.Stored() {
+	if d.rests {
 		return d.stored
 	}
 	return d.state.Base
@@ -118,6 +119,7 @@ func (d *leftover) loadWith(sealer cipher.AEAD) error {
 			}
 		case r.Kind == kindStored:
 			d.stored, err = content.ReadRef(compact.NewReader(tail))
+			d.rests = true
 		case r.Kind == kindClear && len(tail) > 0:
 			detailed, footing = slices.Clone(tail), unit.Footing(r.From)
 		case r.Kind == kindClear:
@@ -193,6 +195,8 @@ type Recovered struct {
 	key    content.Key
 	at     site
 	beside bool
+	// overHalf says that it replaces the file that is there.
+	overHalf bool
 	// whole says that the base was found, and isNew that it neither has nor had a file.
 	whole, isNew bool
 }
@@ -205,7 +209,7 @@ func (r *Recovered) Close() { r.Lease.Release() }
 func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Lease, base content.Ref, whole bool, err error) {
 	s := &d.state
 	var source *files.File
-	if !d.cleared && s.Base.Size > 0 && !d.stored.Stored() {
+	if !d.cleared && s.Base.Size > 0 && !d.rests {
 		if source, err = at.dir.OpenBytes(ctx, at.name, s.Base.Sum); err == nil {
 			defer source.Close()
 		} else if !files.HasNoPlace(err) {
@@ -233,7 +237,7 @@ func (d *leftover) leaseBase(ctx context.Context, at *site) (lease *replica.Leas
 }
 
 // build makes the file of the last whole state. An update takes its file's name, as after
-// a crash on a local disk. A rewrite is half done, and so goes beside the file, as does an
+// a crash on a local disk. A rewrite or a new file is half done, and so goes beside its name, as does an
 // update to a version that is no longer current.
 func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 	if err := d.load(); err != nil {
@@ -261,9 +265,10 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 	}
 	r.Ignored = d.folder.Ignores(lease)
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
-	justBegun := r.isNew && s.Size > 0 && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
+	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
+	unfinished := s.Size > 0 && (s.Unfinished || justBegun)
 	isLog, outdated := d.inUnit(&at)
-	r.beside = d.pastDamage || outdated || (s.Early || justBegun) && !isLog || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
+	r.beside = d.pastDamage || outdated || (s.Early || unfinished) && !isLog || !r.isNew && (s.Rewrite || at.guessed || !hasBytes(&at.now, s.Base) || d.setBack(ctx, &at)) || d.harmsDatabase(ctx, r)
 	r.beside = r.beside && !hasBytes(&at.now, r.Content)
 	return r, nil
 }
@@ -409,9 +414,12 @@ func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) { // An earlier start has saved it.
 			return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
 		}
-		opts.Base = &files.Entry{}
+		if !r.overHalf {
+			opts.Base = &files.Entry{}
+		}
 		d.log.Warn("a file was being written when the device last stopped; what it held is beside it, with the time in the name")
 	} else if hasBytes(&r.at.now, r.Content) && (files.Attrs{Mode: r.Attrs.Mode, Xattrs: r.Attrs.Xattrs}).Describe(&r.at.now.Meta) {
+		d.dropHalf(ctx, r.at)
 		return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
 	}
 	res, err := r.at.dir.CommitSomewhere(ctx, r.at.name, r.Content, r.key, opts)

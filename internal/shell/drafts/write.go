@@ -32,10 +32,12 @@ type Draft struct {
 	records  uint64
 	damaged  bool // a write failed part of the way
 	synced   bool
-	reserved bool        // see Reserve
-	promised bool        // see Promised
-	timely   bool        // it has a state that is not early
-	stored   content.Ref // see Restart
+	reserved bool // see Reserve
+	promised bool // see Promised
+	timely   bool // it has a state that is not early
+	// rests says that stored takes the place of the base: see Restart. A file of zeros has nothing in the store.
+	rests  bool
+	stored content.Ref
 }
 
 // New returns a draft that has no file yet.
@@ -142,7 +144,7 @@ func (d *Draft) WriteStored(s *State, stored content.Ref) error {
 
 func (d *Draft) restart(name string, s *State, stored content.Ref) error {
 	d.Close()
-	next := Draft{home: d.home, sealer: d.sealer, name: name, synced: true, promised: d.promised, stored: stored}
+	next := Draft{home: d.home, sealer: d.sealer, name: name, synced: true, promised: d.promised, rests: true, stored: stored}
 	err := replace(d.home, name, func(temp string) error { return next.append(d.home.Create, temp, s, nil, Changes{}, 0) })
 	if err != nil {
 		d.damaged = true
@@ -238,7 +240,8 @@ func (d *Draft) append(open func(string) (disk.File, error), name string, s *Sta
 func (d *Draft) appendTo(file disk.File, s *State, from io.ReaderAt, c Changes, flags int64) error {
 	out := newAppender(d, file)
 	defer out.free()
-	if d.timely = d.timely || !s.Early; d.size == 0 && d.stored.Stored() {
+	d.timely = d.timely || !s.Early
+	if d.size == 0 && d.rests {
 		if err := out.add(record{Kind: kindStored}, content.AppendRef(nil, d.stored)); err != nil {
 			return err
 		}

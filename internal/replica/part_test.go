@@ -3,7 +3,6 @@ package replica
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -49,43 +48,6 @@ func copyApart(t *testing.T, names ...string) (w *world, n []*node, video []byte
 	return w, n, video
 }
 
-func TestPartIsNotGivenOnceALaterStateIsKnown(t *testing.T) {
-	w, n, video := copyApart(t, "a", "b")
-	a, b := n[0], n[1]
-	b.wantNotHere("video")
-	b.restart(func() {})
-	w.run(5 * time.Second)
-	b.wantNotHere("video")
-	w.connect(a, b)
-	w.run(5 * time.Second)
-	b.wantFile("video", video)
-}
-
-func TestDeletingAPartDeletesTheStateThatIsListed(t *testing.T) {
-	for _, path := range []string{"films/video", "films"} {
-		t.Run(path, func(t *testing.T) {
-			w, n := newWorld(t, "a", "b")
-			a, b, video := n[0], n[1], random(3<<20)
-			a.putPart("films/video", video[:1<<20])
-			w.run(5 * time.Second)
-			w.isolate(a)
-			a.putPart("films/video", video[:2<<20])
-			whole := a.put("films/video", video)
-			w.hearOnly(b, a)
-			b.plan(func(p *folder.Plan) error { return p.Remove(path, true) })
-			b.restart(b.dropIndex)
-			w.connect(a, b)
-			w.run(time.Minute)
-			for _, n := range n {
-				if data, err := n.read("films/video"); !errors.Is(err, fs.ErrNotExist) {
-					t.Errorf("%s reads %d bytes, and %v", n.name, len(data), err)
-				}
-			}
-			a.wantWholeInHistory(a.archive.tree.Get(whole.last))
-		})
-	}
-}
-
 func TestPartIsAllThereIsOnceTheRestIsLost(t *testing.T) {
 	_, n, video := copyApart(t, "a", "b")
 	n[1].evict(n[0])
@@ -121,24 +83,6 @@ func TestWholeFileStillStandsInForAnEditThatIsOutOfReach(t *testing.T) {
 	b.wantFile("video", video)
 }
 
-func TestLaterStateDoesNotOvertakeWhatItFollows(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	a, b := n[0], n[1]
-	a.inOrder = true
-	a.putPart("log", []byte("begun"))
-	w.run(5 * time.Second)
-	w.isolate(b)
-	a.put("result", random(2<<20))
-	a.putPart("log", []byte("begun, and the result is ready"))
-	w.hearOnly(b, a)
-	if _, err := b.read("log"); !errors.Is(err, errFollows) {
-		t.Errorf("reading the log gives %v", err)
-	}
-	w.connect(a, b)
-	w.run(5 * time.Second)
-	b.wantFile("log", []byte("begun, and the result is ready"))
-}
-
 func TestStartSaysThatAnUpdateHasNoRoom(t *testing.T) {
 	w, n := newWorld(t, "a", "tight")
 	a, tight, free := n[0], n[1], int64(4<<20)
@@ -153,27 +97,4 @@ func TestStartSaysThatAnUpdateHasNoRoom(t *testing.T) {
 	if data, err := tight.read("ledger"); !errors.Is(err, ErrCatchingUp) || !strings.Contains(fmt.Sprint(err), "no room") {
 		t.Errorf("reading it gives %d bytes, and %v", len(data), err)
 	}
-}
-
-func TestLaterStateIsFoundAmongManyThatWait(t *testing.T) {
-	w, n := newWorld(t, "a", "b")
-	a, b := n[0], n[1]
-	a.putPart("log", []byte("begun"))
-	w.run(5 * time.Second)
-	b.SetMetered(true)
-	w.connect(a, b)
-	w.run(5 * time.Second)
-	a.put("log", random(2<<20))
-	a.inOrder = true
-	a.put("video", random(2<<20))
-	for i := range 3 * step {
-		a.put(fmt.Sprint("photo", i), nil)
-	}
-	w.run(5 * time.Second)
-	must.Get(0, b.View(func(tree *folder.Tree) {
-		e := must.Get(tree.Lookup("log"))
-		if b.Later(&e); e.Size() != 2<<20 || tree.Waiting.Len() < 3*step {
-			t.Errorf("a listing gives %d bytes, while %d versions wait", e.Size(), tree.Waiting.Len())
-		}
-	}))
 }

@@ -1,0 +1,149 @@
+package mount
+
+import (
+	"cmp"
+	"time"
+
+	"lockbox/internal/rules/folder"
+	"lockbox/internal/shell/files"
+)
+
+// An unfinished file that stays open must not be lost with its device. So what it has is saved beside its name.
+const (
+	// halfAfter leaves a tick for that to be done within five seconds.
+	halfAfter = 2 * keepAfter
+	// scatteredHalfAfter is the time between the halves of a file that does not just grow. Each stores its changed chunks again.
+	scatteredHalfAfter = 30 * time.Second
+)
+
+// A half is the file that has what an unfinished one had so far. It goes when that is saved.
+type half struct {
+	// dir is nil while there are no bytes.
+	dir   *files.Folder
+	at    slot
+	entry folder.Entry
+	// changedAt is that of the open file when it was saved, which was at savedAt.
+	changedAt uint64
+	savedAt   time.Time
+}
+
+func (f *openFile) hasSavedHalf() bool { return f.half != nil && f.half.changedAt == f.changedAt }
+
+// begunAt returns the time in the name of f's half, which its draft has too. It is called with both locks.
+func (t *table) begunAt(f *openFile) time.Time {
+	if f.changes.begun.IsZero() {
+		f.changes.begun = time.Unix(0, t.now())
+	}
+	return f.changes.begun
+}
+
+// halfSpot returns where the half of f goes if that has a name. It is called with both locks.
+func (t *table) halfSpot(f *openFile, named spot) spot {
+	at := spot{named.parent, files.MarkedName(named.name, "unfinished", t.begunAt(f), false)}
+	return dirMove{}.outsideUnits(at) // A unit's program may read every file that it finds there.
+}
+
+// mayHaveHalf reports whether f and its half are both to be synced. It is called with f's lock.
+func (sv *saver) mayHaveHalf(f *openFile) bool {
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	n := f.node
+	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private {
+		return false
+	}
+	at := sv.halfSpot(f, n.spot)
+	return at.parent.dir.view.WouldSync(at.name) && (n.stored.exists() || n.parent.dir.view.WouldSync(n.name))
+}
+
+// isHalfDue reports whether f has gone long enough without one. It is called with f's lock.
+func (sv *saver) isHalfDue(f *openFile) bool {
+	sv.mu.Lock()
+	since, wait := f.dirtySince, halfAfter
+	if f.half != nil && f.half.dir != nil {
+		since, wait = f.half.savedAt, keepAfter
+		if f.changes.jumps {
+			wait = scatteredHalfAfter
+		}
+	}
+	due := !f.hasSavedHalf() && f.unitHold == nil && time.Since(since) >= wait
+	sv.mu.Unlock()
+	return due && sv.isUnfinished(f) && !sv.isBare(f) && sv.mayHaveHalf(f)
+}
+
+// saveHalf is called with f's lock.
+func (sv *saver) saveHalf(f *openFile) error {
+	ref, key, err := f.seal()
+	if err != nil {
+		return err
+	}
+	sv.mu.Lock()
+	defer sv.mu.Unlock()
+	n := f.node
+	if !f.dirty || f.hasSavedHalf() {
+		return nil
+	}
+	var next half
+	if f.half != nil {
+		next = *f.half
+	}
+	next.changedAt, next.savedAt = f.changedAt, time.Now()
+	if ref.Size > 0 {
+		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime}, Base: &next.entry, From: f.lease, Part: true}
+		if next.dir == nil {
+			at := sv.halfSpot(f, n.spot)
+			next.dir, next.at, opts.Model = at.parent.dir.view, at.slot(), cmp.Or(f.source, f.model)
+			n.parent.dir.view.Accompanied(n.name, next.at.dir, next.at.name)
+		}
+		e, err := sv.made(next.dir.By(f.program().writer()).CommitSomewhere(sv.ctx, next.at.name, ref, key, opts))
+		if err != nil {
+			return err
+		}
+		next.entry = *e
+	}
+	f.half = &next
+	return nil
+}
+
+// openHalf returns f's half, with which its next version shares chunks, or nil. It is called with both locks.
+func (sv *saver) openHalf(f *openFile) *files.File {
+	if f.half == nil || f.half.dir == nil {
+		return nil
+	}
+	file, _ := sv.folder.OpenEntry(sv.ctx, &f.half.entry) // Without it, those chunks may be sent again.
+	return file
+}
+
+// moveHalf has f's half go with it to a new name. One that anyone has changed or moved stays. It is called with both locks.
+func (sv *saver) moveHalf(f *openFile, named spot) {
+	h := f.half
+	if h == nil || h.dir == nil {
+		return
+	}
+	to := sv.halfSpot(f, named)
+	opts := folder.RenameOptions{NoReplace: true, To: &to.parent.dir.id}
+	e, err := sv.made(ifStill(h.dir, h.at.name, &h.entry).By(f.program().writer()).Rename(sv.ctx, h.at.name, to.name, opts))
+	if err == nil {
+		h.dir.Moved(h.at.name, to.parent.dir.id, to.name)
+		h.dir, h.at, h.entry = to.parent.dir.view, to.slot(), *e
+	}
+}
+
+// dropHalf is called with both locks, once f has been saved or deleted. A half that anyone has changed or moved stays.
+func (sv *saver) dropHalf(f *openFile) {
+	h := f.half
+	f.half = nil
+	if h != nil && h.dir != nil {
+		_, _ = sv.made(ifStill(h.dir, h.at.name, &h.entry).By(f.program().writer()).Unlink(sv.ctx, h.at.name, func() {})) // Otherwise it is a spare file.
+	}
+}
+
+// halvesIn returns the names of those in a directory. Listings here leave them out, since programs see the files themselves.
+func (t *table) halvesIn(dir *node) map[string]bool {
+	names := map[string]bool{}
+	for f := range t.held {
+		if f.half != nil && f.half.dir != nil && f.half.at.dir == dir.dir.id {
+			names[f.half.at.name] = true
+		}
+	}
+	return names
+}
