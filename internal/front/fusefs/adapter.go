@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// cacheTime is how long the kernel may trust a name or attributes. Changes are
-	// pushed to it, so this is only a backstop. Missing names are never cached.
-	cacheTime = time.Minute
 	// maxTransfer is the size of the largest read or write.
 	maxTransfer = 1 << 20
 	// blockSize is the size of read and write that programs are advised to use.
@@ -36,6 +33,7 @@ type adapter struct {
 	helper             []string
 	owner              fuse.Owner
 	allowsOthers       bool // the kernel lets any user ask
+	cache              kernelCache
 }
 
 func newAdapter(core *mount.FS, helper []string) *adapter {
@@ -97,7 +95,7 @@ func (a *adapter) mayCache(attr *mount.Attr) bool {
 
 func (a *adapter) answerAttr(out *fuse.AttrOut, attr *mount.Attr, err error) fuse.Status {
 	if a.mayCache(attr) {
-		out.SetTimeout(cacheTime)
+		out.SetTimeout(a.cache.grant())
 	}
 	a.putAttr(&out.Attr, attr)
 	return a.status(err)
@@ -106,10 +104,10 @@ func (a *adapter) answerAttr(out *fuse.AttrOut, attr *mount.Attr, err error) fus
 func (a *adapter) answerEntry(out *fuse.EntryOut, e *mount.Entry, err error) fuse.Status {
 	out.NodeId = e.Node
 	if e.CacheName {
-		out.SetEntryTimeout(cacheTime)
+		out.SetEntryTimeout(a.cache.grant())
 	}
 	if a.mayCache(&e.Attr) {
-		out.SetAttrTimeout(cacheTime)
+		out.SetAttrTimeout(a.cache.grant())
 	}
 	a.putAttr(&out.Attr, &e.Attr)
 	return a.status(err)

@@ -193,6 +193,10 @@ func (c *conn) answer(request, buf []byte, stall func()) {
 		return
 	}
 	id := binary.NativeEndian.Uint64(request[8:])
+	if binary.NativeEndian.Uint32(request[4:]) == opInterrupt {
+		c.signalled(id, binary.NativeEndian.Uint64(request[inHeaderSize:]))
+		return
+	}
 	if c.fs.allowsOthers && isFromAnotherUser(request, c.fs.owner.Uid) {
 		_ = c.send(buf[:outHeaderSize], -int32(fuse.EACCES), id) // fails if its program has gone
 		return
@@ -214,16 +218,6 @@ func (c *conn) answer(request, buf []byte, stall func()) {
 	} else if n > 0 {
 		_ = c.write(buf[:n]) // fails if the request's program has gone
 	}
-}
-
-// interrupt does what the kernel does for a request whose program has a signal. The kernel
-// sends nothing for one that reads ahead, though a program may be waiting for that too.
-func (c *conn) interrupt(request uint64) {
-	message := make([]byte, inHeaderSize+8)
-	binary.NativeEndian.PutUint32(message, uint32(len(message)))
-	binary.NativeEndian.PutUint32(message[4:], opInterrupt)
-	binary.NativeEndian.PutUint64(message[inHeaderSize:], request)
-	c.protocol.HandleRequest([][]byte{message}, [][]byte{make([]byte, outHeaderSize)}) // It may have been answered since.
 }
 
 func setHeader(message []byte, code int32, request uint64) {

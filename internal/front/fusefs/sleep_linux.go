@@ -69,6 +69,14 @@ func (p *pauser) answered(request uint64) {
 	}
 }
 
+// threadOf returns the thread of a request that has no answer yet.
+func (p *pauser) threadOf(request uint64) (thread uint32, ok bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	thread, ok = p.active[request]
+	return thread, ok
+}
+
 // entrust has the helper continue some processes, the last first, if this one dies.
 func (p *pauser) entrust(ids ...uint32) {
 	var err error
@@ -186,12 +194,14 @@ func (p *pauser) continueAbove(awake time.Duration) bool {
 // followSleep readies the mount for each sleep, until ctx ends.
 func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
 	wake := func() {
+		c.fs.cache.reopen()
 		c.bell.wake()
 		c.pauser.resume()
 	}
 	defer wake()
 	logind.Follow(ctx, "Pausing the programs that use the folder", logind.Hooks{
 		Sleep: func(w logind.Warning) {
+			expired := c.fs.cache.close()
 			finished := w.AwaitPrograms(ctx, logind.ProgramsShare)
 			if ctx.Err() != nil {
 				return
@@ -201,6 +211,7 @@ func (c *conn) followSleep(ctx context.Context, beforeSleep func()) {
 			if ctx.Err() == nil { // A mount that ends saves its files.
 				beforeSleep()
 			}
+			pace.Sleep(ctx, min(time.Until(expired), time.Until(w.Deadline(finished))))
 		},
 		Wake: wake, Changed: func() {},
 	})
