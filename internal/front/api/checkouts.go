@@ -173,6 +173,7 @@ func (s *writer) putTree(r *http.Request) (written, error) {
 	defer s.uploads.begin(r)()
 	ctx, top, body := r.Context(), r.PathValue("path"), bufio.NewReaderSize(r.Body, streamBuffer)
 	put := checkout.Put{Ledger: s.checkouts, Folder: s.files, Self: s.device.ID(), Local: r.URL.Query().Get("local"), Replace: flag(r, "replace")}
+	put.ReadOnlyEarlier = s.mount.ReadOnlyEarlier
 	sink := transfer.Sink{Folder: s.files, RulesFirst: flag(r, "rules_first")}
 	if put.Local == "" {
 		result, err := sink.Save(ctx, top, body)

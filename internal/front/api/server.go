@@ -28,6 +28,8 @@ type Mount interface {
 	RefuseWrites() (resume func())
 	// AfterRead is told that a caller has been given all of a version.
 	AfterRead(*files.Entry)
+	// ReadOnlyEarlier reports whether programs have read an earlier version of a file, and not this one.
+	ReadOnlyEarlier(*files.Entry) bool
 	// BeforeRemove is told of a deletion, so that a stale copy cannot take the place of what it deletes unread.
 	BeforeRemove(ctx context.Context, path string)
 	// AfterFailedRemove is told that such a deletion has failed.
@@ -47,6 +49,7 @@ func (noMount) Flush(context.Context) error                 { return nil }
 func (noMount) FlushToStop(context.Context) error           { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
 func (noMount) AfterRead(*files.Entry)                      {}
+func (noMount) ReadOnlyEarlier(*files.Entry) bool           { return false }
 func (noMount) BeforeRemove(context.Context, string)        {}
 func (noMount) AfterFailedRemove(context.Context, string)   {}
 func (noMount) Settle(context.Context) error                { return nil }

@@ -9,6 +9,7 @@ import (
 // A Follower is the part of a Mount that follows what callers read and delete.
 type Follower interface {
 	AfterRead(*files.Entry)
+	ReadOnlyEarlier(*files.Entry) bool
 	BeforeRemove(ctx context.Context, path string)
 	AfterFailedRemove(ctx context.Context, path string)
 }
@@ -22,6 +23,8 @@ type unmounted struct {
 }
 
 func (u unmounted) AfterRead(e *files.Entry) { u.follower.AfterRead(e) }
+
+func (u unmounted) ReadOnlyEarlier(e *files.Entry) bool { return u.follower.ReadOnlyEarlier(e) }
 
 func (u unmounted) BeforeRemove(ctx context.Context, path string) { u.follower.BeforeRemove(ctx, path) }
 

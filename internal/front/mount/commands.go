@@ -42,6 +42,25 @@ func (c Commands) AfterRead(e *files.Entry) {
 	}
 }
 
+// takenKey has the last versions of a file that programs have opened to read. Each may have been copied out of the folder.
+func takenKey(id folder.FileID) slot { return slot{folder.DirID(id), "\x00taken"} }
+
+// noteTaken is called as a program opens n to read it. A unit is put as a whole.
+func (s *seen) noteTaken(n *node) {
+	if n.stored.exists() && !n.unlinked && !n.private && !folder.LooksLikeCopy(n.name) && !n.owned() {
+		s.opened.set(sighting{version: n.stored, day: dayOf(s.now())}, takenKey(n.fileID))
+	}
+}
+
+// ReadOnlyEarlier reports whether programs have read an earlier version of e, and not e.
+func (c Commands) ReadOnlyEarlier(e *files.Entry) bool {
+	s := c.seen
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	taken := s.opened.all(takenKey(e.File))
+	return len(taken) > 0 && !slices.ContainsFunc(taken, func(k sighting) bool { return k.sameBytes(e) })
+}
+
 // BeforeRemove is called before a command deletes a path and all below it. What no command has read is owed.
 func (c Commands) BeforeRemove(ctx context.Context, path string) {
 	s := c.seen

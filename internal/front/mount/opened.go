@@ -70,6 +70,9 @@ type sighting struct {
 
 func (s sighting) isBy(process life) bool { return process != 0 && s.by.is(process) }
 
+// isDebt reports whether s has the marks of one, which no reading has together: see addDebt.
+func (s sighting) isDebt() bool { return s.day == lasting && s.again }
+
 func (at slot) hash() nameHash {
 	sum := sha256.Sum256(append(append(make([]byte, 0, len(at.dir)+folder.MaxName), at.dir[:]...), at.name...))
 	return nameHash(sum[:16])
@@ -147,7 +150,7 @@ func (o *opened) add(name nameHash, s sighting) {
 			kept[0].day = lasting
 		}
 		if old.isBy(s.by) || old.by.exited() {
-			if orphans == maxOrphans || slices.ContainsFunc(kept, func(k sighting) bool { return k.same(old.version) }) {
+			if orphans >= maxOrphans && !old.isDebt() || slices.ContainsFunc(kept, func(k sighting) bool { return k.same(old.version) }) {
 				continue
 			}
 			old.by = 0
