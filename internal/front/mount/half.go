@@ -48,7 +48,7 @@ func (sv *saver) mayHaveHalf(f *openFile) bool {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	n := f.node
-	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private {
+	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private || n.parent.dir.view.Guards(n.name) {
 		return false
 	}
 	at := sv.halfSpot(f, n.spot)
@@ -101,6 +101,39 @@ func (sv *saver) saveHalf(f *openFile) error {
 		next.entry = *e
 	}
 	f.half = &next
+	return nil
+}
+
+// saveOutputs saves what a thread's process has written to the files that it has open, before it deletes a file that it
+// has not made. An archiver's deletion must not reach other devices ahead of its archive. It is called with no lock.
+func (sv *saver) saveOutputs(in Call, name string) {
+	var outputs []*openFile
+	sv.mu.Lock()
+	if n := sv.childOf(in.Node, name); len(sv.held) > 0 && n != nil && n.stored.size > 0 && !n.private {
+		by := sv.seen.programs.of(in.Pid)[0]
+		for _, f := range sv.heldFiles() {
+			if by != 0 && !n.maker.is(by) && f.node != n && f.dirty && !f.hasSavedHalf() && f.unitHold == nil && f.node.lastWriter.is(by) {
+				outputs = append(outputs, f)
+			}
+		}
+	}
+	sv.mu.Unlock()
+	for _, f := range outputs {
+		_ = sv.locked(f, sv.saveOutput) // The deleted file stays in history, and status counts this one.
+	}
+}
+
+func (sv *saver) saveOutput(f *openFile) error {
+	sv.mu.Lock()
+	isLog := sv.isLog(f) && !f.savedByFolding()
+	sv.mu.Unlock()
+	switch {
+	case f.closed:
+	case isLog && !f.isDatabase():
+		return sv.saveUnasked(f)
+	case sv.isUnfinished(f) && !sv.isBare(f) && sv.mayHaveHalf(f):
+		return sv.saveHalf(f)
+	}
 	return nil
 }
 

@@ -128,7 +128,7 @@ func (d *leftover) place(ctx context.Context, r *Recovered) (db *Recovered, err 
 		r.at.name = as + sqlite.WAL
 		return d.copyOf(ctx, at, sum, as)
 	}
-	if half, ok := d.halfOf(ctx, r.at); ok && r.whole && d.mate == nil && !d.folder.Ignores(r.Lease) {
+	if half, ok := d.halfOf(ctx, r.at); ok && r.whole && d.mate == nil && !r.Ignored {
 		r.at, r.overHalf = half, true
 		return nil, nil
 	}

@@ -263,7 +263,7 @@ func (d *leftover) build(ctx context.Context) (*Recovered, error) {
 		}
 		return nil, err
 	}
-	r.Ignored = d.folder.Ignores(lease)
+	r.Ignored = d.folder.Ignores(lease) || s.Guarded
 	r.isNew = at.now.Kind == folder.Stub && s.Base.Size == 0
 	justBegun := r.isNew && strings.HasSuffix(d.name, unsyncedSuffix) // It may be half of a plain save.
 	unfinished := s.Size > 0 && (s.Unfinished || justBegun)
@@ -291,7 +291,8 @@ func (d *leftover) besideName(r *Recovered, name string) string {
 	} else if d.pastDamage {
 		mark = "damaged"
 	}
-	if name = files.MarkedName(name, mark, time.Unix(0, d.state.MTime), false); d.folder.Ignores(r.Lease) {
+	name = files.MarkedName(name, mark, time.Unix(0, d.state.MTime), false)
+	if r.Ignored {
 		return ignore.AsideName(name, fmt.Sprintf("%x", sha256.Sum256([]byte(d.name))))
 	}
 	return name

@@ -20,3 +20,6 @@ func (f *Folder) Accompanied(name string, copyDir folder.DirID, copyName string)
 func (f *Folder) Moved(name string, toDir folder.DirID, toName string) {
 	f.ignored.Moved(f.shared.dir, name, toDir, toName)
 }
+
+// Guards is ignored.Store.Guards.
+func (f *Folder) Guards(name string) bool { return f.ignored.Guards(f.shared.dir, name) }

@@ -35,3 +35,12 @@ func (s *Store) Moved(dir folder.DirID, name string, toDir folder.DirID, toName 
 		m.notes.put(to, suspect)
 	}
 }
+
+// Guards reports whether a new file waits for its program to close it, since it may become an ignored one.
+func (s *Store) Guards(dir folder.DirID, name string) bool {
+	m := s.minder
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	b := m.begun[slot{dir, name}]
+	return b.temporary && b.Anew && b.Guarded && m.copies.Goes(b.batch)
+}
