@@ -1,5 +1,7 @@
 # A part of a file is not the file
 
+The later state that this page describes has been deleted: see [a name has one meaning](unfinished-files.md). The mark stays.
+
 ## The problem
 
 [A file that stays open](open-files.md) and only grows is saved every few seconds, so that a log syncs. A ten-second copy of a video is such a file too.

@@ -78,3 +78,10 @@ A model that did not write them has read each. None changes what the ledger dema
 | The minute of `TestALaptopOnASlowLinkHearsOfAnEviction` | Likewise. It still gives up after two minutes. | `TestALaptopsPingsLeaveASlowLinkRoomForAnEviction`: the same link on a fake clock, five times, with a median of at most 45 s | yes |
 
 At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first three above. The fourth, `l1-slow-download`, showed [a new fault](busy-links.md#the-lane-for-passing-on), and passes at d370684e.
+
+## With the later state
+
+| Retired | What it expected, and why that is now wrong | Replaced by | Read |
+|---|---|---|---|
+| `mount-shows-a-parts-size-so-rsync-keeps-the-part` | Its set-up needs a part under the file's own name on another device. That is now [beside it](unfinished-files.md). | `TestAFileThatStaysOpenIsBesideItsNameElsewhere` | no |
+| `TestPartIsNotGivenOnceALaterStateIsKnown`, `TestDeletingAPartDeletesTheStateThatIsListed`, `TestLaterStateDoesNotOvertakeWhatItFollows`, `TestLaterStateIsFoundAmongManyThatWait` | That readers get a later header in place of a part. Only a log has parts under its name now. | The same, and `TestNoOtherProgramPublishesAFileThatIsBeingWritten` | no |

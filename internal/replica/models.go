@@ -52,12 +52,13 @@ func (r *Replica) sourcesOf(v *folder.Version) []causal.Ref {
 	return slices.DeleteFunc(slices.Clone(next.Replaces), func(ref causal.Ref) bool { return ref.Dot == v.Dot })
 }
 
-// standsUntil reports whether nothing has replaced a model, unless that has v's bytes. Otherwise the members may free it.
+// standsUntil reports whether nothing has replaced a model, unless that has v's bytes or is the deletion that
+// follows v, of what v's file had so far. Otherwise the members may free it.
 func (a *archive) standsUntil(model causal.Ref, v *folder.Version) bool {
 	old := a.tree.Named(model)
 	if old == nil || old.ReplacedBy() == (causal.Dot{}) {
 		return old != nil
 	}
 	next := a.tree.Get(old.ReplacedBy())
-	return next != nil && next.Content == v.Content
+	return next != nil && (next.Content == v.Content || next.Strike && old.IsPart() && next.Author == v.Author)
 }

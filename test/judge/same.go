@@ -76,13 +76,13 @@ func (j *judge) contested(c *trace.Change) bool {
 
 // spared reports whether an item may stay in spite of a change that replaces it. A save through the mount
 // names no base, and so leaves a version that another device's has made a conflict copy, or that a cache
-// has dropped and cannot compare. It must stay a copy.
+// has dropped and cannot compare with a save by rename. It must stay a copy.
 func (j *judge) spared(c *trace.Change, item trace.Item, a *trace.Audit) bool {
 	for c.Old != item {
 		c = j.made[c.Old]
 	}
 	hasName := func(f trace.File) bool { return f.Item == item && f.Name == f.Path }
-	return c.Via == "mount" && c.New.Path == item.Path && (j.contested(c) || j.cached(c.Node, c.Round)) && !slices.ContainsFunc(a.Views[0].Files, hasName)
+	return c.Via == "mount" && c.New.Path == item.Path && (j.contested(c) || c.ByRename && j.cached(c.Node, c.Round)) && !slices.ContainsFunc(a.Views[0].Files, hasName)
 }
 
 // returns checks that the folder has nothing that was never written there, or

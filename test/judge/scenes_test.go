@@ -101,7 +101,8 @@ var sceneExcuses = []excuse{
 
 	{"the other file was recovered from it", linkSpread, marksAlso("other"), marksAlso(note.Path + " (unfinished 1)")},
 	{"a save through the mount spares a conflict copy", cameBack, leavesBase, byMount},
-	{"a cache cannot compare it with what it has dropped", cameBack, all(leavesBase, byMount, savedBy(right, "a")), cachedIn(1, "a")},
+	{"a cache cannot compare it with what it has dropped", cameBack, all(leavesBase, byMount, byRename, savedBy(right, "a")), cachedIn(1, "a")},
+	{"a cache saves by rename, and not in place", cameBack, all(leavesBase, byMount, savedBy(right, "a"), cachedIn(1, "a")), byRename},
 	{"a rewrite through the mount had failed", invented, leftBeside("note (unfinished 1)"), rewrites("mount", failed)},
 	{"the writer had made the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Node = "a" }},
 	{"the write came before the link", linkSpread, marksBothNames, func(t *trace.Trace) { t.Namings[0].Span = span(1460) }},
@@ -216,5 +217,11 @@ func holdsSecret(sum string) doctor {
 		for _, a := range t.Audits[1:] {
 			a.Views[1].Ignored = []trace.Item{{Path: "project/key.env", Sum: sum}}
 		}
+	}
+}
+
+func byRename(t *trace.Trace) {
+	for i := range t.Changes {
+		t.Changes[i].ByRename = true
 	}
 }

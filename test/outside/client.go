@@ -190,7 +190,7 @@ func (c *client) send(via string, change trace.Change, do func(level string) ans
 func waiting(level string) string { return "wait=" + level + "&timeout=" + patience }
 
 func (c *client) put(via string, old trace.Item, path string, content []byte, etag string) trace.Outcome {
-	return c.send(via, trace.Change{Old: old, New: trace.Item{Path: path, Sum: sum(content)}, Size: len(content)}, func(level string) answer {
+	return c.send(via, trace.Change{Old: old, New: trace.Item{Path: path, Sum: sum(content)}, Size: len(content), ByRename: via == "mount"}, func(level string) answer {
 		switch via {
 		case "cli":
 			return c.m.command(content, "put", "-", path, "--wait", level, "--timeout", patience)
@@ -256,7 +256,7 @@ func (c *client) edit(i int) {
 		a.outcome = trace.Saved
 	}
 	edited := trace.Item{Path: path, Sum: sum(append(a.body[:end], token+"\n"...))}
-	note(c.r, &c.r.trace.Changes, trace.Change{Call: c.call("mount", a), Old: old, New: edited})
+	note(c.r, &c.r.trace.Changes, trace.Change{Call: c.call("mount", a), Old: old, New: edited, ByRename: strings.Contains(script, "mv ")})
 }
 
 // endEditor has the slow editor forget what it has read. Call it once the daemon is dead,

@@ -58,6 +58,8 @@ type Change struct {
 	// Blind says that the client had no way to name Old, as with unlink(2). The
 	// change took away whatever its paths held by then.
 	Blind bool `json:",omitempty"`
+	// ByRename says that another process than Old's reader wrote New under another name, and moved it into place.
+	ByRename bool `json:",omitempty"`
 	// Unshared, unless zero, is a time before which no other node had its content.
 	Unshared time.Duration `json:",omitempty"`
 	// Linked is the name that a link was made from.

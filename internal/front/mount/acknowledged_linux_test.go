@@ -149,3 +149,43 @@ os.close(log)' "$@"`, c...)
 		}
 	}
 }
+
+func TestAnUpdateThatFailsOnAFullDiskChangesNothing(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	for _, size := range []string{"10", "100000"} {
+		a, old := onSmallDisk(t), string(noise(50_000))
+		a.write("f", old)
+		a.Run("sync", "--wait", "saved")
+		program := a.start(`exec python3 -uc '
+import os, sys
+f = os.open("f", os.O_RDWR)
+input("open\n")
+try: os.pwrite(f, bytes(int(sys.argv[1])), 0)
+except OSError: input("full\n")
+os.close(f)' "$1"`, size)
+		program.await("open")
+		a.fill()
+		fmt.Fprintln(program.in)
+		program.await("full")
+		must(t, unix.Mount("", a.Home, "", unix.MS_REMOUNT, "size=200m"))
+		fmt.Fprintln(program.in)
+		program.finish()
+		a.Run("sync", "--wait", "saved")
+		if a.Cat("f") != old {
+			t.Errorf("a failed write of %s bytes has changed the file", size)
+		}
+	}
+}
+
+func TestStatusCountsAWriteThroughAMapping(t *testing.T) {
+	a, b := serialPair(t) // not parallel: another test's child would close the file too
+	a.sh(`truncate -s 4096 f`)
+	sync(a, b)
+	mapped := mapFile(a, "f", 4096)
+	defer func() { must(t, unix.Munmap(mapped)) }()
+	copy(mapped, "new")
+	if s := a.Status(); s.Safe && !strings.HasPrefix(b.Cat("f"), "new") {
+		t.Errorf("it says %q", s.Verdict)
+	}
+}

@@ -67,7 +67,6 @@ func TestAttributesOfOpenFilesSurviveAKill(t *testing.T) {
 	a.kill()
 	a.up()
 	a.eventually("old", want)
-	a.eventually("new", "\x00x")
 	a.awaitProtected("old")
-	a.awaitProtected("new")
+	a.awaitProtected(a.awaitUnfinished("new", "\x00x"))
 }

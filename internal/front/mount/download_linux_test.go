@@ -25,7 +25,7 @@ func TestALongWriteHasAShortDraftAndOutlastsTheDevice(t *testing.T) {
 		flags          int
 		end            func(a, b *device)
 	}{
-		"a download, killed": {"", "f", os.O_CREATE, kill},
+		"a download, killed": {"", "f (unfinished *)", os.O_CREATE, kill},
 		"an update, killed":  {"old", "f", 0, kill},
 		"an export, killed":  {"old", "f (unfinished *)", os.O_TRUNC, kill},
 		"an export, stopped": {"old", "f (unfinished *)", os.O_TRUNC, func(a, _ *device) { a.Stop() }},
@@ -35,7 +35,7 @@ func TestALongWriteHasAShortDraftAndOutlastsTheDevice(t *testing.T) {
 			a.Stop()
 			a.Join(b.Node)
 		}},
-		"a download, in a new circle": {"", "f", os.O_CREATE, func(a, b *device) {
+		"a download, in a new circle": {"", "f (unfinished *)", os.O_CREATE, func(a, b *device) {
 			a.kill()
 			b.Stop()
 			a.Init("--new-circle")
@@ -77,4 +77,22 @@ func TestALongWriteHasAShortDraftAndOutlastsTheDevice(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestZerosThatAreWrittenInPlaceOutlastAKill(t *testing.T) {
+	const size = 12 << 20
+	a, _ := pair(t)
+	a.write("image", string(noise(size)))
+	want, f := make([]byte, size), a.open("image", os.O_RDWR)
+	_, err := f.Write(want)
+	must(t, err)
+	a.world.Eventually("the draft gives way to the store", func() error {
+		return errIf(len(a.drafts()) != 1 || a.draftBytes() > size/2, "it has not")
+	})
+	_, err = f.WriteAt(want[:copy(want, "header")], 0)
+	must(t, err)
+	a.kill()
+	a.up()
+	a.awaitDrafts(0)
+	a.expectFiles(".", string(want))
 }

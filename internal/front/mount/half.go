@@ -88,7 +88,7 @@ func (sv *saver) saveHalf(f *openFile) error {
 	}
 	next.changedAt, next.savedAt = f.changedAt, time.Now()
 	if ref.Size > 0 {
-		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime}, Base: &next.entry, From: f.lease, Part: true}
+		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}, Base: &next.entry, From: f.lease, Part: true}
 		if next.dir == nil {
 			at := sv.halfSpot(f, n.spot)
 			next.dir, next.at, opts.Model = at.parent.dir.view, at.slot(), cmp.Or(f.source, f.model)

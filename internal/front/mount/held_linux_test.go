@@ -136,14 +136,16 @@ func TestWritesToOpenFilesSurviveAKill(t *testing.T) {
 		fmt.Fprint(a.start(`exec dd bs=1 `+writer).in, "half")
 	}
 	b.eventually("log", "oldhalf")
-	b.eventually("new", "half")
+	b.awaitUnfinished("new", "half")
+	b.awaitUnfinished("replaced", "half")
+	b.awaitOutput(`cat rewritten\ * 2> /dev/null || true`, "half")
 	a.world.Eventually("the other files have drafts", func() error {
-		if n := len(a.drafts()); n != 4 {
+		if n := len(a.drafts()); n != 5 {
 			return fmt.Errorf("there are %d", n)
 		}
 		return nil
 	})
-	b.expectFiles(".", "oldhalf", "half", "whole", large, "0123456789")
+	b.expectFiles(".", "oldhalf", "half", "half", "half", "whole", large, "0123456789")
 	if a.DiskHolds([]byte("half"), []byte("rewritten")) {
 		t.Error("a draft holds plaintext")
 	}

@@ -76,7 +76,7 @@ print("begun")
 while True:
     video.write(b"x" * 70000); time.sleep(0.5)'`).await("begun")
 	a.Run("sync", "--timeout", "1m")
-	b.expectOutput(`head -c5 video`, "start")
+	b.expectOutput(`head -c5 video\ \(unfinished*`, "start")
 }
 
 func TestSyncSendsNothingOfAnUnfinishedUnpacking(t *testing.T) {

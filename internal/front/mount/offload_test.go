@@ -46,7 +46,7 @@ func TestALongDraftOutlastsACollectionAfterItsMountHasStopped(t *testing.T) {
 	d = must.Get(device.OpenOffline(cfg))
 	defer d.Close()
 	k.expect(d.Drafts().Save(t.Context()), nil)
-	f := must.Get(d.Files().Open(t.Context(), "download"))
+	f := must.Get(d.Files().Open(t.Context(), must.Get(d.Files().List(t.Context(), ""))[0].Name))
 	defer f.Close()
 	if got := must.Get(io.ReadAll(io.NewSectionReader(f, 0, size))); !bytes.Equal(got, data) {
 		t.Error("the file has other bytes")

@@ -121,8 +121,9 @@ func TestRewriteIsKnownAfterManyRemovals(t *testing.T) {
 		fmt.Fprint(a.start(`exec dd bs=4 of="$1"`, name).in, "half")
 		a.eventually(name, "half")
 	}
-	b.eventually("later", "half")
-	b.expectFiles(".", "half")
+	b.awaitUnfinished("later", "half")
+	b.awaitUnfinished("1", "half")
+	b.expectFiles(".", "half", "half")
 }
 
 func TestOpenByALostNameMissesTheOtherLink(t *testing.T) {

@@ -19,7 +19,7 @@ func TestAKillKeepsWritesToOpenFiles(t *testing.T) {
 	for name, c := range map[string]struct{ open, sync, file, want string }{
 		"update":   {`3<> f`, `true`, "f", "new old"},
 		"append":   {`3>> f`, `true`, "f", "old oldnew"},
-		"new file": {`3> g`, `sync -f .`, "g", "new"},
+		"new file": {`3> g`, `sync -f .`, "g (unfinished *", "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a, _ := pair(t, "python3")
@@ -29,8 +29,8 @@ func TestAKillKeepsWritesToOpenFiles(t *testing.T) {
 			a.sh(c.sync)
 			a.kill()
 			a.up()
-			a.eventually(c.file, c.want)
 			a.awaitDrafts(0)
+			a.expectOutput(`find . -name "`+c.file+`" -exec cat {} +`, c.want)
 		})
 	}
 }

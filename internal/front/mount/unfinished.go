@@ -98,6 +98,21 @@ func (sv *saver) saveToStop(f *openFile) error {
 	return sv.saveBetweenTransactions(f)
 }
 
+// saveAtEnd is saveToStop once programs can write no more. A stop saves open files, so a new one takes its name,
+// unless something shows that more was to come: a refused write, a gap, a copier, or a half that calls it unfinished.
+func (sv *saver) saveAtEnd(f *openFile) error {
+	f.mu.Lock()
+	c, isNew := &f.changes, sv.isNew(f)
+	sv.mu.Lock()
+	whole := isNew && c.onlyAppends() && !c.cutOff && f.half == nil && !f.copying && !f.node.parent.dir.view.Guards(f.node.name)
+	sv.mu.Unlock()
+	f.mu.Unlock()
+	if whole {
+		return sv.saveBetweenTransactions(f)
+	}
+	return sv.saveToStop(f)
+}
+
 // saveToSync is for a user who wants all writes on another device. If the rules would keep a file's
 // half here, only its own name can take the writes there.
 func (sv *saver) saveToSync(f *openFile) error {

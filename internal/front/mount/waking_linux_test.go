@@ -44,3 +44,39 @@ func wakeAfter(t *testing.T, before, change string, scripts ...string) {
 	a.up()
 	must(t, readers.Wait())
 }
+
+// The kernel must have forgotten its answers by the end of the shortest gap that counts as a sleep.
+func TestAWakingGivesNoOldSize(t *testing.T) {
+	const shortestSleep = 9 * time.Second
+	a, b := pair(t)
+	a.write("f", "old")
+	sync(a, b)
+	a.Stop()
+	b.expectOutput(`stat -c %s f`, "3\n")
+	b.Pause()
+	slept := time.After(shortestSleep)
+	a.Up()
+	a.Run("put", "--replace", "--wait", "saved", a.world.WriteFile("new", "the new text"), "f")
+	<-slept
+	b.Resume()
+	woke := time.Now()
+	// A device that reaches nobody for ten seconds gives what it has.
+	if size := b.sh(`stat -c %s f`); size != "12\n" && time.Since(woke) < 10*time.Second {
+		t.Errorf("the size is %s", size)
+	}
+}
+
+func TestASignalThatAProgramSurvivesFailsNoLookup(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "text")
+	sync(a, b)
+	b.Stop()
+	must(t, a.API.Wake(t.Context()))
+	a.expectOutput(`python3 -c '
+import ctypes, signal
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+libc = ctypes.CDLL(None, use_errno=True)
+print(libc.access(b"f", 0), libc.access(b"missing", 0), ctypes.get_errno())
+signal.setitimer(signal.ITIMER_REAL, 0)'`, "0 -1 2\n")
+}

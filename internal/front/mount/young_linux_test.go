@@ -69,7 +69,9 @@ func TestDraftOfAHeldFileSyncsAfterAKill(t *testing.T) {
 	a.world.Eventually("the file has a draft", func() error { return errIf(len(a.drafts()) == 0, "it has none") })
 	a.kill()
 	a.up()
-	b.world.Eventually("the file arrives", func() error { return errIf(b.Try(nil, "ls", "p/img").Status != 0, "it has not") })
+	b.world.Eventually("the file arrives", func() error {
+		return errIf(!strings.Contains(b.Try(nil, "ls", "p").Stdout, "img (unfinished"), "it has not")
+	})
 }
 
 func TestCutRsyncSendsNoPartOfAnIgnoredFile(t *testing.T) {

@@ -218,3 +218,28 @@ func TestASilentComparisonExcusesNoStaleSave(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatIsMadeFromAnEarlierVersion(t *testing.T) {
+	for _, c := range []struct {
+		earlier, current, save string
+		want                   bool
+	}{
+		{"a\n", "a\nb\n", "a\nc\n", true},
+		{"a\n", "a\nb\n", "a\n", true},
+		{"a b c d\n", "a B c d\n", "a b c D\n", true},
+		{"a\n", "a\nb\n", "a\nb\nc\n", false},
+		{"one\n", "two\n", "three\n", false},
+		{"count\n1\n", "count\n2\n", "count\n3\n", false},
+	} {
+		texts := map[Content]string{}
+		name := func(text string) Content {
+			named := Content{Sum: [16]byte{byte(len(texts))}, Size: int64(len(text))}
+			texts[named] = text
+			return named
+		}
+		read := func(named Content) ([]byte, bool) { return []byte(texts[named]), true }
+		if got := IsMadeFromEarlier(name(c.current), name(c.save), read, name(c.earlier)); got != c.want {
+			t.Errorf("%+v gives %t", c, got)
+		}
+	}
+}

@@ -11,11 +11,12 @@ import (
 // A mount saves what an unfinished file has so far beside its name. The file that the draft makes takes the place of that half.
 
 // halfOf returns the half of the file at a site, if nobody has changed it and the draft has all that it has.
+// It may be what an earlier start has made of the draft.
 func (d *leftover) halfOf(ctx context.Context, at site) (half site, ok bool) {
 	half = site{dir: at.dir, name: files.MarkedName(at.name, "unfinished", time.Unix(d.state.Begun, 0), false)}
 	half.now, _ = half.dir.Stat(ctx, half.name) // It may have none.
 	e := &half.now
-	return half, !d.pastDamage && e.Kind == folder.File && e.IsPart() && !e.Ignored && e.MTime <= d.state.MTime && d.folder.WroteHere(e)
+	return half, !d.pastDamage && e.Kind == folder.File && (e.IsPart() || e.MTime == d.state.MTime && e.Size() == d.state.Size) && !e.Ignored && e.MTime <= d.state.MTime && d.folder.WroteHere(e)
 }
 
 // dropHalf is for a file that was saved just before the device stopped.

@@ -412,7 +412,7 @@ func (d *leftover) save(ctx context.Context) error {
 func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease}
 	if r.beside {
-		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) { // An earlier start has saved it.
+		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) && !r.overHalf { // An earlier start has saved it.
 			return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
 		}
 		if !r.overHalf {

@@ -1,0 +1,180 @@
+package mount_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"lockbox/internal/front/api"
+)
+
+// writing starts a program that keeps a file open, and returns what has it write four bytes.
+func (d *device) writing(name string) (*program, func(name, all string)) {
+	p := d.start(`exec dd bs=4 status=none of="$1"`, name)
+	return p, func(name, all string) {
+		d.t.Helper()
+		fmt.Fprint(p.in, all[len(all)-4:])
+		d.eventually(name, all)
+	}
+}
+
+// awaitUnfinished returns the name of the one file that is beside a name, once that has some bytes.
+func (d *device) awaitUnfinished(name, want string) string {
+	d.t.Helper()
+	d.awaitOutput(`cat "`+name+` (unfinished "* 2> /dev/null || true`, want)
+	d.sh(`test ! -e "$1"`, name)
+	return strings.TrimSpace(d.sh(`ls "$1 (unfinished "*`, name))
+}
+
+const eachFile = `find . -type f | sort | while read -r f; do echo "$f=$(cat "$f")"; done | sed 's/ (unfinished [^)]*)/?/'`
+
+func TestAFileThatStaysOpenIsBesideItsNameElsewhere(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.sh(`printf whole > rewritten; : > empty; printf keep > other`)
+	sync(a, b)
+	var writers []*program
+	var writes []func(name, all string)
+	names := []string{"empty", "new", "rewritten"}
+	for _, name := range names {
+		p, write := a.writing(name)
+		write(name, "part")
+		writers, writes = append(writers, p), append(writes, write)
+	}
+	b.awaitOutput(eachFile+` | LC_ALL=C sort`, "./empty=\n./empty?=part\n./new?=part\n./other=keep\n./rewritten=whole\n./rewritten?=part\n")
+	a.expectOutput(`ls`, "empty\nnew\nother\nrewritten\n")
+	for i, name := range names {
+		writes[i](name, "partmore")
+	}
+	b.awaitOutput(`cat *unfinished*`, strings.Repeat("partmore", 3))
+	a.Await("is safe", func(s api.Status) bool { return s.Safe })
+	for _, p := range writers {
+		p.finish()
+	}
+	sync(a, b)
+	b.expectOutput(eachFile, "./empty=partmore\n./new=partmore\n./other=keep\n./rewritten=partmore\n")
+}
+
+func TestALogThatStaysOpenHasItsNameElsewhere(t *testing.T) {
+	a, b := pair(t, "dd")
+	fmt.Fprint(a.start(`exec dd bs=4 status=none >> log`).in, "line")
+	b.eventually("log", "line")
+	b.expectFiles(".", "line")
+}
+
+func TestNoOtherProgramPublishesAFileThatIsBeingWritten(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ file, script, now, meanwhile, end string }{
+		"a move":                {"new", `mv new d/moved`, "d/moved", "./d/keep=keep\n./d/moved?=part\n./old=whole\n", "./d/keep=keep\n./d/moved=partrest\n./old=whole\n"},
+		"a move over a file":    {"new", `mv new old`, "old", "./d/keep=keep\n./old=whole\n./old?=part\n", "./d/keep=keep\n./old=partrest\n"},
+		"an fsync":              {"new", `sync new`, "new", "./d/keep=keep\n./new?=part\n./old=whole\n", "./d/keep=keep\n./new=partrest\n./old=whole\n"},
+		"a move of a rewrite":   {"old", `mv old d/moved`, "d/moved", "./d/keep=keep\n./d/moved=whole\n./d/moved?=part\n", "./d/keep=keep\n./d/moved=partrest\n"},
+		"a link to a rewrite":   {"old", `ln old twin`, "old", "./d/keep=keep\n./old=whole\n./old?=part\n./twin=whole\n", "./d/keep=keep\n./old=partrest\n./twin=partrest\n"},
+		"an fsync of rewrite":   {"old", `sync old`, "old", "./d/keep=keep\n./old=whole\n./old?=part\n", "./d/keep=keep\n./old=partrest\n"},
+		"a move after its half": {"new", ``, "d/moved", "./d/keep=keep\n./d/moved?=part\n./old=whole\n", "./d/keep=keep\n./d/moved=partrest\n./old=whole\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			a.sh(`mkdir d; printf keep > d/keep; printf whole > old`)
+			sync(a, b)
+			p, write := a.writing(c.file)
+			write(c.file, "part")
+			if c.script == "" {
+				sync(a, b)
+				c.script = `mv new d/moved`
+			}
+			a.sh(c.script)
+			sync(a, b)
+			b.expectOutput(eachFile+` | LC_ALL=C sort`, c.meanwhile)
+			write(c.now, "partrest")
+			p.finish()
+			sync(a, b)
+			a.expectOutput(eachFile, c.end)
+			b.expectOutput(eachFile, c.end)
+		})
+	}
+}
+
+func TestTheEndOfOneWriterOfSeveralPublishesNothing(t *testing.T) {
+	a, b := pair(t)
+	a.write("first", "part")
+	p := a.start(`(cat first; sh -c 'echo paused >&2'; cat) > joined`)
+	p.await("paused")
+	sync(a, b)
+	b.expectOutput(eachFile, "./first=part\n./joined?=part\n")
+	fmt.Fprint(p.in, "rest")
+	p.finish()
+	sync(a, b)
+	b.expectOutput(eachFile, "./first=part\n./joined=partrest\n")
+}
+
+func TestAFileThatIsCutShortTakesThePlaceOfItsHalf(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(*device){"a kill": (*device).kill, "a stop": func(d *device) { d.Stop() }} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			_, write := a.writing("new")
+			write("new", "part")
+			a.awaitDrafts(1)
+			sync(a, b)
+			a.sh(`mv new moved`)
+			write("moved", "partmore")
+			end(a)
+			a.up()
+			a.awaitDrafts(0)
+			a.world.Settle(a.Node, b.Node)
+			sync(a, b)
+			b.expectOutput(eachFile, "./moved?=partmore\n")
+		})
+	}
+}
+
+func TestASlowCopyIsSentOnce(t *testing.T) {
+	const step = 6 << 20
+	a, b := pair(t, "dd")
+	before, data := a.Status().BytesSent, noise(3*step)
+	p := a.start(`exec dd bs=1M status=none of=film`)
+	for i := 1; i <= 3; i++ {
+		_, err := p.in.Write(data[(i-1)*step : i*step])
+		must(t, err)
+		if i < 3 {
+			b.awaitOutput(`cat film\ * 2> /dev/null | wc -c`, fmt.Sprintln(i*step))
+		}
+	}
+	p.finish()
+	sync(a, b)
+	b.expectFiles(".", string(data))
+	if sent := a.Status().BytesSent - before; sent > 4*step {
+		t.Errorf("%d bytes were sent for a file of %d", sent, len(data))
+	}
+}
+
+func TestAnUnfinishedSaveOfAnIgnoredFileIsNotSentAfterAKill(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo dump.sql > .lockboxignore`)
+	sync(a, b)
+	a.start(`exec python3 -uc '
+import os, tempfile
+os.write(tempfile.mkstemp(dir=".")[0], b"secret")
+input("written\n")'`).await("written")
+	a.awaitDrafts(1)
+	a.kill()
+	a.up()
+	a.awaitDrafts(0)
+	a.world.Settle(a.Node, b.Node)
+	sync(a, b)
+	a.expectFiles(".", "dump.sql\n", "secret")
+	b.expectFiles(".", "dump.sql\n")
+}
+
+func TestAnArchiversDeletionFollowsItsOpenArchive(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`mkdir d; printf text > d/source`)
+	sync(a, b)
+	a.start(`exec python3 -uc '
+import os
+os.write(os.open("archive", os.O_WRONLY | os.O_CREAT), open("d/source", "rb").read())
+os.unlink("d/source")
+input("deleted\n")'`).await("deleted")
+	a.world.Eventually("the deletion arrives", func() error { return errIf(strings.Contains(b.Run("ls", "d"), "source"), "it has not") })
+	b.expectOutput(eachFile, "./archive?=text\n")
+}
