@@ -32,7 +32,9 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 
 **The whole was sent again.** 32 MB left for a file of 18.9 MB. The whole named its half as the file that it was cut from, but a model counted only while nothing had replaced it, and the half is deleted at once. That deletion follows the whole, so it now counts. `TestASlowCopyIsSentOnce` bounds it.
 
-**A stop.** At first a stop left every new open file as `unfinished`. That broke an older case, in which the terminal is closed just after a write, and the manual's word that a stop saves open files. A stop now gives the name to a new file that has only grown, unless it has a half, a refused write or a copier. So a download that is stopped between two writes in its first four seconds still takes its name.
+**A stop.** At first a stop left every new open file as `unfinished`. That broke an older case, in which the terminal is closed just after a write, and the manual's word that a stop saves open files. A stop by a signal now gives the name to a new file that has only grown, unless it has a half, a refused write or a copier. So a download that is stopped between two writes in its first four seconds still takes its name.
+
+**A sleep.** My first version left an unfinished file in its draft at a sleep, so two tests of the depot lost what was typed just before the lid closed. A sleep, a lock and a stop now renew the half.
 
 **A shell's redirection.** In `(a; echo x >&2; b) > f` the shell closes a copy of its descriptor after `a` has ended. The kernel sends the same call as for the last close, so `f` is saved then, as a rewrite is.
 

@@ -16,13 +16,6 @@ func (n *node) putPart(path string, data []byte) {
 	must.Get(n.tryPutAs(path, data, folder.Write{Part: true}))
 }
 
-func (n *node) wantNotHere(path string) {
-	n.w.t.Helper()
-	if data, err := n.read(path); !errors.Is(err, ErrNotHere) {
-		n.w.t.Errorf("%s reads %d bytes of %s, and %v", n.name, len(data), path, err)
-	}
-}
-
 // hearOnly has a device get another's new headers, and then lose it before any large content has come.
 func (w *world) hearOnly(n, from *node) {
 	w.connect(n, from).urgentOnly = true

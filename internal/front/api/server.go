@@ -22,7 +22,7 @@ import (
 type Mount interface {
 	// Flush saves the files that programs still have open.
 	Flush(context.Context) error
-	// FlushToStop is Flush, but keeps a half-done rewrite as a draft.
+	// FlushToStop is Flush, but gives no unfinished file its name, and makes its draft durable.
 	FlushToStop(context.Context) error
 	// RefuseWrites has programs' writes fail until resume is called.
 	RefuseWrites() (resume func())

@@ -65,9 +65,18 @@ func (sv *saver) isHalfDue(f *openFile) bool {
 			wait = scatteredHalfAfter
 		}
 	}
-	due := !f.hasSavedHalf() && f.unitHold == nil && time.Since(since) >= wait
+	due := !f.hasSavedHalf() && time.Since(since) >= wait
 	sv.mu.Unlock()
-	return due && sv.isUnfinished(f) && !sv.isBare(f) && sv.mayHaveHalf(f)
+	return due && sv.isUnfinished(f) && sv.keepsHalves(f)
+}
+
+// keepsHalves reports whether an unfinished file gets a half that nobody has asked for. A part of a unit
+// or of a transaction is of no use. It is called with f's lock.
+func (sv *saver) keepsHalves(f *openFile) bool {
+	sv.mu.Lock()
+	inUnit := f.unitHold != nil
+	sv.mu.Unlock()
+	return !inUnit && !sv.isBare(f) && sv.mayHaveHalf(f)
 }
 
 // saveHalf is called with f's lock.
@@ -131,7 +140,7 @@ func (sv *saver) saveOutput(f *openFile) error {
 	case f.closed:
 	case isLog && !f.isDatabase():
 		return sv.saveUnasked(f)
-	case sv.isUnfinished(f) && !sv.isBare(f) && sv.mayHaveHalf(f):
+	case sv.isUnfinished(f) && sv.keepsHalves(f):
 		return sv.saveHalf(f)
 	}
 	return nil

@@ -85,20 +85,24 @@ func (sv *saver) awaitReleases(ctx context.Context) {
 	}
 }
 
-// saveToStop is for a file whose program may get no further. One that is unfinished stays a draft,
-// which goes beside its name as after a kill, unless its program closes it in time.
+// saveToStop is for a file whose program may get no further. One that is unfinished stays a draft, which goes beside
+// its name as after a kill, unless its program closes it in time. Its half is renewed, since the device may never come back.
 func (sv *saver) saveToStop(f *openFile) error {
 	f.mu.Lock()
 	if sv.isUnfinished(f) && f.editor != nil {
 		defer f.mu.Unlock()
 		sv.judgeUnfinished(f)
-		return sv.drafter.writeDraft(f)
+		err := sv.drafter.writeDraft(f)
+		if !f.closed && sv.keepsHalves(f) {
+			_ = sv.saveHalf(f) // The draft has it all.
+		}
+		return err
 	}
 	f.mu.Unlock()
 	return sv.saveBetweenTransactions(f)
 }
 
-// saveAtEnd is saveToStop once programs can write no more. A stop saves open files, so a new one takes its name,
+// saveAtEnd is saveToStop once programs can write no more. A stop by a signal saves open files, so a new one takes its name,
 // unless something shows that more was to come: a refused write, a gap, a copier, or a half that calls it unfinished.
 func (sv *saver) saveAtEnd(f *openFile) error {
 	f.mu.Lock()

@@ -37,6 +37,19 @@ func typeInto(t *testing.T, h home) (name string) {
 	return name
 }
 
+// readsTyped checks that a device has the open file, under its name or beside it.
+func readsTyped(t *testing.T, n *node, name string) {
+	t.Helper()
+	var listed []struct{ Path string }
+	n.JSON(&listed, "ls")
+	for _, e := range listed {
+		if strings.HasPrefix(e.Path, name+" (unfinished ") {
+			name = e.Path
+		}
+	}
+	reads(t, n, name, typed)
+}
+
 func TestAWarningOfSleepDepositsAnOpenFile(t *testing.T) {
 	h := newHome(t)
 	h.laptop.Stop()
@@ -46,7 +59,7 @@ func TestAWarningOfSleepDepositsAnOpenFile(t *testing.T) {
 	}
 	h.laptop.Kill()
 	arrive(h.desktop)
-	reads(t, h.desktop, name, typed)
+	readsTyped(t, h.desktop, name)
 }
 
 func TestLogindsWarningDepositsAnOpenFile(t *testing.T) {
@@ -108,5 +121,5 @@ func depositsInTime(t *testing.T, h home, end func() (early bool)) {
 		return nil
 	})
 	arrive(h.desktop)
-	reads(t, h.desktop, name, typed)
+	readsTyped(t, h.desktop, name)
 }

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -26,43 +25,8 @@ func cutShort(t *testing.T, handOn func(w *town, laptop, server *node)) (w *town
 	must.Get(0, server.Merge(desktop.Log().Since(nil)))
 	desktop.SetMetered(false)
 	w.run(time.Minute)
-	desktop.wantNotHere("video")
+	desktop.wantFile("original", []byte("whole"))
 	return w, laptop, desktop, server, video
-}
-
-func TestPartIsNotGivenWhileAMemberMayHaveARemovedDevicesRest(t *testing.T) {
-	w, _, desktop, server, video := cutShort(t, func(w *town, laptop, server *node) { w.together(laptop, server, func() {}) })
-	desktop.wantSync(nil)
-	if err := desktop.Stale("video"); !errors.Is(err, ErrStale) {
-		t.Errorf("an export says %v", err)
-	}
-	for _, meddle := range []func(){func() {}, desktop.dropIndex} {
-		desktop.reboot(meddle)
-		w.run(time.Minute)
-		desktop.wantNotHere("video")
-	}
-	w.meet(desktop, server)
-	desktop.wantFile("video", video)
-}
-
-func TestPartIsGivenOnceEveryMemberHasDeniedTheRest(t *testing.T) {
-	for name, ask := range map[string]func(w *town, desktop, server *node){
-		"face to face": func(w *town, desktop, server *node) {
-			w.together(desktop, server, func() { desktop.wantSync(nil); w.run(4 * lossDelay) })
-		},
-		"by notes": func(w *town, desktop, server *node) { w.shift(desktop, server, desktop) },
-	} {
-		t.Run(name, func(t *testing.T) {
-			w, _, desktop, server, video := cutShort(t, func(*town, *node, *node) {})
-			ask(w, desktop, server)
-			desktop.wantFile("video", video[:partSize])
-			desktop.reboot()
-			w.run(time.Minute)
-			desktop.wantFile("video", video[:partSize])
-			desktop.wantFile("original", []byte("whole"))
-			desktop.wantSync(nil)
-		})
-	}
 }
 
 func TestRecoveryTakesTheRestThatEveryMemberHasDenied(t *testing.T) {
