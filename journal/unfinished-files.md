@@ -22,6 +22,7 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 | Case | Outcome |
 |---|---|
 | Another program renames it | Only the mount's node moves, and the half. Over a file, it becomes a rewrite of that. |
+| Another program links it | The node gets the name, and the folder gets the link with the first version. Refusing would break `cp -al`. |
 | Its own program renames it over a file, or links it | It is saved. That is an atomic save whose close comes last. |
 | Another program calls `fsync` | Its draft is made durable. |
 | A kill | The draft replaces the half, which it finds by the time in its name. |
@@ -40,7 +41,7 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 
 ## Still open
 
-Another program's `ln` of a new open file, or its move into a unit or between ignored and synced names, saves the part under its name. Those calls need a version. Refusing them would break `cp -al`, and I had no time to defer them.
+A move or link of a new open file into a unit, or between ignored and synced names, saves the part under its name. Those calls need a version, to decide its side.
 
 ## Cost
 

@@ -218,6 +218,9 @@ func (t *table) disown(n *node, at spot) {
 		return
 	}
 	n.ctime, n.unlinkedAt = t.now(), time.Now()
+	if !n.stored.exists() { // The folder has none of its names to count.
+		n.links = uint16(len(n.spots()))
+	}
 	t.chooseName(n)
 	t.recheck(n.spot)
 }

@@ -16,7 +16,9 @@ import (
 // the file at its own name, and keeps an alias for as long as the file there is linked with that.
 
 func (nm *namer) Link(in LinkCall, name string, out *Entry) error {
-	if _, err := nm.saveFirst(in.Pid, in.Source, func() bool { return true }, func(n *node) *node { return n }); err != nil {
+	if nm.linkUnfinished(in, name, out) {
+		return nil
+	} else if _, err := nm.saveFirst(in.Pid, in.Source, func() bool { return true }, func(n *node) *node { return n }); err != nil {
 		return err
 	}
 	release, err := nm.fetchToLink(in)

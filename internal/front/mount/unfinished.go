@@ -4,8 +4,6 @@ import (
 	"context"
 	"slices"
 	"time"
-
-	"lockbox/internal/rules/folder"
 )
 
 // Only its program knows when a new or rewritten file is whole, and says so by closing or syncing it. Until then
@@ -127,88 +125,4 @@ func (sv *saver) saveToSync(f *openFile) error {
 	}
 	f.mu.Unlock()
 	return sv.saveBetweenTransactions(f)
-}
-
-// staysUnfinished reports whether a process that renames, links or syncs f leaves it unfinished. Its writer's
-// call says that it is whole, if vouches is set. It is called with f's lock.
-func (sv *saver) staysUnfinished(f *openFile, by life, vouches bool) bool {
-	if f.closed || !sv.isUnfinished(f) {
-		return false
-	}
-	sv.mu.Lock()
-	defer sv.mu.Unlock()
-	return !vouches || !f.isWrittenBy(by)
-}
-
-// moveUnfinished renames a new file that is still being written, and reports whether it has. The folder hears nothing
-// of that. A writer that puts its own file in another's place has finished it.
-func (nm *namer) moveUnfinished(in RenameCall, from, to string) (moved bool) {
-	nm.mu.Lock()
-	n := nm.childOf(in.Node, from)
-	if n == nil || !n.dirty() || n.stored.exists() {
-		nm.mu.Unlock()
-		return false
-	}
-	f := n.file
-	nm.mu.Unlock()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.closed || f.editor == nil || !nm.saver.isUnfinished(f) {
-		return false
-	}
-	_ = nm.changeIn(in.Call, from, func(parent *node) error { // The plain rename meets any failure.
-		at, by := spot{nm.nodes[in.NewDir], to}, nm.seen.programs.of(in.Pid)[0]
-		if (spot{parent, from}).occupant() != n || n.stored.exists() || !nm.takesUnfinished(in.Call, at) {
-			return nil
-		}
-		target, old, err := nm.refresh(at.parent, to)
-		free := target == nil && old.Kind == folder.Stub
-		over := target != nil && target.kind == folder.File && !target.held() && target.linked == nil && !target.private && !in.NoReplace
-		replaces := over || nm.seen.justVacated(at.slot(), nm.now())
-		if err != nil || !free && !over || replaces && f.isWrittenBy(by) {
-			return err
-		}
-		nm.saver.moveHalf(f, at)
-		parent.dir.view.Moved(from, at.parent.dir.id, to)
-		at.parent.lookups++ // or it might go with its last child
-		if nm.detach(n, n.spot); over {
-			nm.rewrite(target, &old, n)
-		}
-		nm.attach(n, at)
-		at.parent.lookups--
-		f.owed, n.ctime, moved = nm.seen.owed(by, at), nm.now(), true
-		nm.setDirty(f, true)
-		nm.touchDir(at.parent)
-		return nil
-	})
-	if moved {
-		nm.saver.drafter.renamed(f)
-	}
-	return moved
-}
-
-// followRename has the half and the draft of a rewrite go with its last version. It is called with no lock.
-func (sv *saver) followRename(f *openFile) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	sv.mu.Lock()
-	dirty := f.dirty && !f.closed
-	if dirty {
-		sv.moveHalf(f, f.node.spot)
-		sv.setDirty(f, true)
-	}
-	sv.mu.Unlock()
-	if dirty {
-		sv.drafter.renamed(f)
-	}
-}
-
-// takesUnfinished reports whether a new file that is saved at a name would be synced like any other.
-func (t *table) takesUnfinished(in Call, at spot) bool {
-	if at.parent == nil || !at.parent.permits(in, mayWrite|mayRun) || at.parent.checkLimits(at.name) != nil {
-		return false
-	}
-	view := at.parent.dir.view
-	_, inUnit := view.Use(at.name)
-	return !inUnit && view.WouldSync(at.name)
 }

@@ -66,6 +66,8 @@ func TestNoOtherProgramPublishesAFileThatIsBeingWritten(t *testing.T) {
 	for name, c := range map[string]struct{ file, script, now, meanwhile, end string }{
 		"a move":                {"new", `mv new d/moved`, "d/moved", "./d/keep=keep\n./d/moved?=part\n./old=whole\n", "./d/keep=keep\n./d/moved=partrest\n./old=whole\n"},
 		"a move over a file":    {"new", `mv new old`, "old", "./d/keep=keep\n./old=whole\n./old?=part\n", "./d/keep=keep\n./old=partrest\n"},
+		"a link":                {"new", `ln new d/twin; test "$(stat -c %h new)" = 2`, "d/twin", "./d/keep=keep\n./new?=part\n./old=whole\n", "./d/keep=keep\n./d/twin=partrest\n./new=partrest\n./old=whole\n"},
+		"a move by a link":      {"new", `ln new twin; mv twin d/moved; rm new; test "$(stat -c %h d/moved)" = 1`, "d/moved", "./d/keep=keep\n./d/moved?=part\n./old=whole\n", "./d/keep=keep\n./d/moved=partrest\n./old=whole\n"},
 		"an fsync":              {"new", `sync new`, "new", "./d/keep=keep\n./new?=part\n./old=whole\n", "./d/keep=keep\n./new=partrest\n./old=whole\n"},
 		"a move of a rewrite":   {"old", `mv old d/moved`, "d/moved", "./d/keep=keep\n./d/moved=whole\n./d/moved?=part\n", "./d/keep=keep\n./d/moved=partrest\n"},
 		"a link to a rewrite":   {"old", `ln old twin`, "old", "./d/keep=keep\n./old=whole\n./old?=part\n./twin=whole\n", "./d/keep=keep\n./old=partrest\n./twin=partrest\n"},
