@@ -72,7 +72,7 @@ func TestASignalThatAProgramSurvivesFailsNoLookup(t *testing.T) {
 	sync(a, b)
 	b.Stop()
 	must(t, a.API.Wake(t.Context()))
-	a.expectOutput(`python3 -c '
+	a.expectOutput(`python3 -Ic '
 import ctypes, signal
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
