@@ -1,6 +1,8 @@
 package mount_test
 
 import (
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -71,12 +73,19 @@ func TestASignalThatAProgramSurvivesFailsNoLookup(t *testing.T) {
 	a.write("f", "text")
 	sync(a, b)
 	b.Stop()
-	must(t, a.API.Wake(t.Context()))
-	a.expectOutput(`python3 -Ic '
+	p := a.start(`exec python3 -uc '
 import ctypes, signal
-signal.signal(signal.SIGALRM, lambda *_: None)
-signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
 libc = ctypes.CDLL(None, use_errno=True)
-print(libc.access(b"f", 0), libc.access(b"missing", 0), ctypes.get_errno())
-signal.setitimer(signal.ITIMER_REAL, 0)'`, "0 -1 2\n")
+signal.signal(signal.SIGALRM, lambda *_: None)
+input("ready\n")
+signal.setitimer(signal.ITIMER_REAL, 0.01, 0.01)
+found = libc.access(b"missing", 0), ctypes.get_errno(), libc.access(b"f", 0)
+signal.setitimer(signal.ITIMER_REAL, 0)
+print(*found, "\ndone")'`)
+	p.await("ready")
+	must(t, a.API.Wake(t.Context()))
+	fmt.Fprintln(p.in)
+	if said := p.await("done")[0]; said != fmt.Sprintf("-1 %d 0 ", syscall.ENOENT) {
+		t.Errorf("the calls gave %q", said)
+	}
 }
