@@ -25,6 +25,7 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 | Another program links it | The node gets the name, and the folder gets the link with the first version. Refusing would break `cp -al`. |
 | Its own program renames it over a file, or links it | It is saved. That is an atomic save whose close comes last. |
 | Another program calls `fsync` | Its draft is made durable. |
+| The device is lost while the whole is on its way | The half stays, since its deletion follows the whole. |
 | A kill | The draft replaces the half, which it finds by the time in its name. |
 | It waits for ignore rules | The half waits in the same batch, and counts as its working copy for rules that come late. |
 | It may be an ignored file's next version | It has no half, and is ignored if a kill leaves it. |
@@ -46,4 +47,5 @@ A move or link of a new open file into a unit, or between ignored and synced nam
 ## Cost
 
 Other devices see `job > log` only as `log (unfinished …)` until it is closed. A copy begins to leave after four seconds, not two. Each long copy or rewrite leaves a deleted half in history, which shares its chunks.
+A recording of 21 MB in 20 s, with an organisation's depot and rescues on, sent 41 and 45 MB. With 0.4.0 it sent 34, and as a log 38. Nothing more left after the close, and I did not trace the difference.
 After a kill, a new file that `syncfs` or `sync -f` had made durable is beside its name. A log's part is given while its later state is on its way, as in 0.3.1.
