@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -108,13 +109,13 @@ func round[T any](ctx context.Context, links []*hubLink, n need, quorum int, exc
 func roundOf[T any](ctx context.Context, links []*hubLink, n need, quorum int, one func(context.Context, *hubLink) reply[T]) (replies []reply[T], failures []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	limit := &roundLimit{expire: cancel}
+	defer limit.stop()
+	ctx = wire.WithProgress(ctx, limit.renew)
 	results, began := make(chan reply[T], len(links)), time.Now()
 	for _, l := range links {
 		go func() { results <- one(ctx, l) }()
 	}
-	limit := time.NewTimer(0) // ends the wait for more answers
-	defer func() { limit.Stop() }()
-	wait := func(d time.Duration) { limit.Stop(); limit = time.AfterFunc(d, cancel) }
 	telling := 0
 	for range links {
 		r := <-results
@@ -123,16 +124,52 @@ func roundOf[T any](ctx context.Context, links []*hubLink, n need, quorum int, o
 			continue
 		}
 		if replies = append(replies, r); len(replies) < quorum {
-			wait(secondWait)
+			limit.set(secondWait, true)
 		} else if len(replies) == quorum {
-			wait(lateWait + 2*time.Since(began))
+			limit.set(lateWait+2*time.Since(began), true)
 		}
 		// Most hubs hold nothing of any one user, and are the first to say so.
 		if index, ok := any(r.value).(*wire.Index); ok && n == quickHubs && len(index.Entries) > 0 {
 			if telling++; telling == quorum {
-				wait(stragglerWait)
+				limit.set(stragglerWait, false)
 			}
 		}
 	}
 	return replies, failures
+}
+
+// A roundLimit ends the wait for more answers. A distant hub that is working through an exchange
+// of many calls is not late, so each of its answers puts off a limit that is renewable.
+type roundLimit struct {
+	expire func()
+
+	mu        sync.Mutex
+	timer     *time.Timer
+	end       time.Time
+	renewable bool
+}
+
+func (l *roundLimit) set(wait time.Duration, renewable bool) {
+	l.stop()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timer, l.end, l.renewable = time.AfterFunc(wait, l.expire), time.Now().Add(wait), renewable
+}
+
+func (l *roundLimit) renew() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.renewable && time.Until(l.end) < lateWait {
+		l.end = time.Now().Add(lateWait)
+		l.timer.Reset(lateWait)
+	}
+}
+
+func (l *roundLimit) stop() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.timer != nil {
+		l.timer.Stop()
+	}
+	l.renewable = false
 }

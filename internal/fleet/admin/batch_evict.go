@@ -207,7 +207,7 @@ func (ev *Evictor) EvictAll(ctx context.Context, p *Plan) error {
 		if err := users.Wait(); err != nil {
 			return err
 		}
-		ev.logs.addAllSeals(ctx, found) // Afterwards, as in Evict.
+		_ = ev.logs.addAllSeals(ctx, found) // Afterwards, as in Evict.
 		for _, rows := range evicted {
 			for o, t := range rows {
 				if o.State != Pending {

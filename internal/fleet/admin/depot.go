@@ -81,7 +81,7 @@ func (lib *library) addLeft(ctx context.Context, partial *Partial, views ...*vie
 		return wire.Call[wire.Left](ctx, hub, ask)
 	})
 	for _, v := range byCircle {
-		v.leftUnknown = len(replies) < len(hubs)
+		v.leftUnknown, v.leftLacks = len(replies) < len(hubs), absent(lib.lists.Hubs(), replies)
 	}
 	for _, r := range replies {
 		for _, w := range r.value.Work {

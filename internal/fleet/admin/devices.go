@@ -75,9 +75,9 @@ func (d Device) Below(b org.Bounds) bool {
 	return d.State == circle.Member.String() && b.Outdates(d.Version) || d.TooOld()
 }
 
-// TooOld reports whether the device is a member whose release is too old to sync.
+// TooOld reports whether the device is a member whose release is too old to sync. Only the first connects and gives no version.
 func (d Device) TooOld() bool {
-	return d.State == circle.Member.String() && org.TooOldToSync(d.Version)
+	return d.State == circle.Member.String() && (org.TooOldToSync(d.Version) || d.Version == "" && !d.LastContact.IsZero())
 }
 
 // UnseenFor reports whether the device is a member that no hub has heard from for so long.
@@ -108,13 +108,13 @@ func (fl *Fleet) Devices(ctx context.Context, user string) ([]Device, error) {
 		for _, one := range c.circles {
 			devices = append(devices, describe(one.Listing, seals, seemsStandby)...)
 		}
-		return sortedDevices(devices), fl.logs.addUnheard(ctx, c.partial, func() []*wire.Counts { return []*wire.Counts{c.counts(nil)} }).Err()
+		return sortedDevices(devices), fl.logs.addUnheard(ctx, seals.narrow(c.partial), func() []*wire.Counts { return []*wire.Counts{c.counts(nil)} }).Err()
 	}
 	views, partial, err := fl.logs.gather(ctx, user, everyHub)
 	if err != nil {
 		return nil, err
 	}
-	fl.logs.addSeals(ctx, partial, views...)
+	partial = fl.logs.addSeals(ctx, partial, views...)
 	for _, v := range views {
 		devices = append(devices, v.devices()...)
 	}

@@ -190,7 +190,7 @@ func (ev *Evictor) evictAsShown(ctx context.Context, c Clue, shown *Preview) (Ev
 	}
 	e, err := ev.evict(ctx, t.target)
 	if err == nil && e.State != Pending { // Afterwards, so as to know of an allowance that was taken at the last moment.
-		ev.logs.addSeals(ctx, partial, t.view)
+		_ = ev.logs.addSeals(ctx, partial, t.view) // Without a hub, the seal reads as not known.
 		e.Sealing = t.evictedSealing()
 	}
 	e.Partial, e.Doubtful = partial, ev.logs.doubtful(ctx, t, partial)

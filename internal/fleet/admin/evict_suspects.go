@@ -121,7 +121,7 @@ func (lib *library) addArrivals(ctx context.Context, partial *Partial, v *view) 
 func (lib *library) findLost(ctx context.Context, user, id string) (target, error) {
 	t, partial, err := lib.find(ctx, Clue{User: user, Device: id, Patient: true})
 	if err == nil {
-		lib.addStandbys(ctx, partial, t.view)
+		_ = lib.addStandbys(ctx, partial, t.view) // Without a keeper, there are only more suspects.
 		lib.addArrivals(ctx, partial, t.view)
 	}
 	return t.target, err

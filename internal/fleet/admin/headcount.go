@@ -180,7 +180,7 @@ func (fl *Fleet) Select(ctx context.Context, rows int, selections ...*Selection)
 		}
 		s.Devices = devices[min(skipped[i], len(devices)):min(skipped[i]+rows, len(devices))]
 	}
-	return versions, fl.logs.askUnheard(ctx, shown.partial).Err()
+	return versions, fl.logs.askUnheard(ctx, seals.narrow(shown.partial)).Err()
 }
 
 // page counts one selection. It returns the circles on its page, and how many members of the first are before that.

@@ -43,6 +43,7 @@ type view struct {
 	lostAt      int64                        // once addLoss has asked: when the hubs may have lost the end of the log, or 0
 	left        map[circle.DeviceID]LeftWork // once addLeft has asked
 	leftUnknown bool                         // a hub failed to tell it
+	leftLacks   *Partial                     // which names that hub
 	standbys    *standbys                    // once addStandbys has asked
 	arrivals    circle.Arrivals              // once addArrivals has asked
 	rescuable   bool                         // and then: it has a standby that the policy lets admit a machine

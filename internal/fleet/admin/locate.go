@@ -74,7 +74,7 @@ func (ev *Evictor) Locate(ctx context.Context, c Clue) ([]Device, error) {
 		}
 	}
 	found := ev.logs.lookUp(ctx, users)
-	ev.logs.addAllSeals(ctx, found)
+	_ = ev.logs.addAllSeals(ctx, found) // Without a hub, a seal reads as not known.
 	for _, l := range found {
 		if partial = partial.orWorse(l.partial); l.err != nil { // Leaving a claimant out would make another look like the only one.
 			return nil, l.err

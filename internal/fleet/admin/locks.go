@@ -49,6 +49,8 @@ type Lock struct {
 
 	finding share.Finding
 	online  bool
+	// hidden is the latest time since which enough hubs have been removed to have unlocked it by themselves.
+	hidden time.Time
 }
 
 // Since returns the lock with its answer for the time at which the device was lost.
@@ -57,6 +59,9 @@ func (l Lock) Since(lost time.Time) (Lock, error) {
 		return l, fmt.Errorf("%s has yet to come: give the time at which the owner last had the device", text.Time(lost))
 	}
 	l.UnlockedSince = l.finding.UnlockedSince(share.At(lost))
+	if l.UnlockedSince == share.No && !lost.After(l.hidden) {
+		l.UnlockedSince = share.Unknown
+	}
 	l.Answer = answers[l.UnlockedSince]
 	if l.online && l.UnlockedSince == share.Unknown {
 		l.Answer += " A hub lists it as online, but would for half a minute after a sleep: ask again then."
@@ -207,9 +212,24 @@ func (lk *Locking) Locks(ctx context.Context, user, nameOrID string) ([]Lock, er
 		return []Lock{}, err
 	}
 	var locks []Lock
+	hidden := lk.hiddenUntil(heard.list)
 	for _, t := range targets {
 		seen := presence{when(t.LastContact(t.device.ID)), t.device.State == circle.Member && slices.Contains(t.online, t.device.ID)}
-		locks = append(locks, heard.lock(t.User(), t.Log.ID(), t.device, seen, auditFormat, time.Local))
+		l := heard.lock(t.User(), t.Log.ID(), t.device, seen, auditFormat, time.Local)
+		l.hidden = hidden
+		locks = append(locks, l)
 	}
 	return locks, cmp.Or(partial, heard.partial()).Err()
+}
+
+// hiddenUntil returns a Lock's hidden. A removed hub's records go with it, and any hub may have been a keeper once.
+func (lk *Locking) hiddenUntil(list *org.HubList) time.Time {
+	removed := 0
+	for _, change := range slices.Backward(lk.self.register.Changes()) {
+		removed += len(change.Retired)
+		if removed >= share.Needed(list) {
+			return when(change.Time)
+		}
+	}
+	return time.Time{}
 }

@@ -117,9 +117,9 @@ func inBatches[T any](ctx context.Context, lib *library, items []T, user func(T)
 }
 
 // addAllSeals is addSeals for a batch.
-func (lib *library) addAllSeals(ctx context.Context, found []lookup) {
+func (lib *library) addAllSeals(ctx context.Context, found []lookup) *Partial {
 	all := pooled(found)
-	lib.addSeals(ctx, all.partial, all.views...)
+	return lib.addSeals(ctx, all.partial, all.views...)
 }
 
 // pooled returns the views of a batch together.

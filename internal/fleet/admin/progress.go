@@ -95,8 +95,11 @@ func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Ev
 		return nil, err
 	}
 	if user != "" && n == everyHub {
-		ev.logs.addSeals(ctx, partial, views...)
+		partial = ev.logs.addSeals(ctx, partial, views...)
 		ev.logs.addLeft(ctx, partial, views...)
+		for _, v := range views {
+			partial = partial.orWorse(v.leftLacks)
+		}
 	}
 	return ev.withUndelivered(ctx, ev.sorted(views), user), partial.Err()
 }

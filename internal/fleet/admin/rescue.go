@@ -64,7 +64,7 @@ func (rs *Rescues) waiting(ctx context.Context, user string) (machines []Machine
 		}
 		return wire.Call[wire.Rescues](ctx, hub, &wire.ListRescues{User: user})
 	})
-	rs.logs.addStandbys(ctx, partial, views...)
+	partial = rs.logs.addStandbys(ctx, partial, views...)
 	machines = []Machine{}
 	for _, r := range replies {
 		for _, w := range r.value.Waiting {

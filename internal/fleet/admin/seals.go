@@ -92,6 +92,7 @@ func (t sealTally) sealing(list *org.HubList, unknowing, hubsGone int, removed b
 type seals struct {
 	list    *org.HubList
 	silent  int              // hubs that did not answer
+	partial *Partial         // which names them
 	lost    map[string]int64 // when each hub last lost its records, if that was under a policy
 	retired []int64          // when each hub was removed, if that was under a policy
 	homes   map[share.Home]sealTally
@@ -116,6 +117,14 @@ func (s *seals) of(id circle.ID, device circle.DeviceID, state circle.State, con
 		}
 	}
 	return s.homes[share.HomeOf(id, device)].sealing(s.list, unknowing, gone, state == circle.Evicted || state == circle.Left)
+}
+
+// narrow returns what an answer lacks once it has these seals, which may be nil.
+func (s *seals) narrow(partial *Partial) *Partial {
+	if s == nil {
+		return partial
+	}
+	return partial.orWorse(s.partial)
 }
 
 // askSeals reads from the hubs that have just answered, so a slow one holds up no eviction.
@@ -151,12 +160,12 @@ func (lib *library) askSeals(ctx context.Context, partial *Partial, read func(co
 			s.homes[told.Home] = t
 		}
 	}
-	s.silent = len(s.list.Hubs) - len(replies)
+	s.silent, s.partial = len(s.list.Hubs)-len(replies), absent(s.list, replies)
 	return s
 }
 
-// addSeals has some views' devices say whether they are sealed.
-func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*view) {
+// addSeals has some views' devices say whether they are sealed. It returns what they then lack.
+func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*view) *Partial {
 	var homes []share.Home
 	for _, v := range views {
 		for _, d := range v.Log.Machines() {
@@ -167,6 +176,7 @@ func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*vi
 	for _, v := range views {
 		v.seals = s
 	}
+	return s.narrow(partial)
 }
 
 func (lib *library) sealsOf(ctx context.Context, partial *Partial, homes []share.Home) *seals {

@@ -13,9 +13,10 @@ import (
 
 // addStakes has some views ask the hubs for all that fileWarnings needs.
 func (lib *library) addStakes(ctx context.Context, partial *Partial, views ...*view) {
-	lib.addSeals(ctx, partial, views...)
+	// The warnings say what a hub has failed to tell.
+	_ = lib.addSeals(ctx, partial, views...)
 	lib.addLeft(ctx, partial, views...)
-	lib.addStandbys(ctx, partial, views...)
+	_ = lib.addStandbys(ctx, partial, views...)
 }
 
 // stakesOf describes the eviction of one of a view's devices, along with some others.

@@ -49,8 +49,9 @@ type Rescue struct {
 
 // standbys is what the hubs have told of some circles' standbys.
 type standbys struct {
-	of     map[circle.ID]*wire.Standbys
-	silent []org.Hub
+	of      map[circle.ID]*wire.Standbys
+	silent  []org.Hub
+	partial *Partial // which names them
 }
 
 func listStandbys(circles []circle.ID) func(context.Context, *wire.Caller) (*wire.Standbys, error) {
@@ -71,7 +72,7 @@ func listStandbys(circles []circle.ID) func(context.Context, *wire.Caller) (*wir
 }
 
 func standbysIn(list *org.HubList, replies []reply[wire.Standbys]) *standbys {
-	s := &standbys{of: map[circle.ID]*wire.Standbys{}}
+	s := &standbys{of: map[circle.ID]*wire.Standbys{}, partial: absent(list, replies)}
 	for _, r := range replies {
 		for i, held := range r.value.Held {
 			id := held.Home.Circle
@@ -97,8 +98,8 @@ func hasHadStandby(log *circle.Log) bool {
 	return slices.ContainsFunc(log.Devices(), func(d circle.Device) bool { return d.Standby })
 }
 
-// addStandbys has some views know what the keepers have of their standbys.
-func (lib *library) addStandbys(ctx context.Context, partial *Partial, views ...*view) {
+// addStandbys has some views know what the keepers have of their standbys. It returns what they then lack.
+func (lib *library) addStandbys(ctx context.Context, partial *Partial, views ...*view) *Partial {
 	var circles []circle.ID
 	for _, v := range views {
 		if hasHadStandby(v.Log) {
@@ -109,6 +110,7 @@ func (lib *library) addStandbys(ctx context.Context, partial *Partial, views ...
 	for _, v := range views {
 		v.standbys, v.rescuable = told, lib.self.register.Rescuing().AllowsRescue() && len(v.Log.Serving()) > 0
 	}
+	return partial.orWorse(told.partial)
 }
 
 func (s *standbys) held(id circle.ID, standby circle.DeviceID) wire.Standby {
@@ -187,7 +189,7 @@ func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, err
 	if err != nil {
 		return nil, err
 	}
-	rs.logs.addStandbys(ctx, partial, views...)
+	partial = rs.logs.addStandbys(ctx, partial, views...)
 	all := []Readiness{}
 	for _, v := range views {
 		if len(v.Log.Members())+len(v.Log.Standbys()) == 0 {
@@ -240,5 +242,5 @@ func (rs *Rescues) unready(ctx context.Context) ([]Readiness, error) {
 		}
 	}
 	slices.SortFunc(all, func(a, b Readiness) int { return cmp.Or(cmp.Compare(a.User, b.User), cmp.Compare(a.Circle, b.Circle)) })
-	return all, cmp.Or(ctx.Err(), c.partial.Err())
+	return all, cmp.Or(ctx.Err(), c.partial.orWorse(told.partial).Err())
 }

@@ -4,12 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
 
 // noteCondition keeps what a device says of itself, if that is news.
 func (s *session) noteCondition(c *dossier.Condition, serial string) {
+	if s.conn.Before4() { // A build from source may say only "(devel)".
+		c.Version = org.EarlyVersion(c.Version)
+	}
 	old := s.room.dossier().AsOf(time.Now()).Contact(s.device).Condition
 	if !c.Valid() || c.Same(old) && (serial == "" || serial == old.Serial()) {
 		return

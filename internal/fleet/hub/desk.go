@@ -94,7 +94,7 @@ func (d *desk) serve(ctx context.Context, c *wire.Conn, key org.Key, certBytes [
 		calls.Go(func() error {
 			reply := answer(d.handle(ctx, c, cert, m))
 			if page, ok := reply.(*wire.Listings); ok && c.Before5() {
-				page.StandbysAsMembers()
+				page.LeaveOutStandbys()
 			} else if ok {
 				page.AddDeposited()
 			}

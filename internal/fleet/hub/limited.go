@@ -5,7 +5,6 @@ package hub
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"slices"
 	"time"
 
@@ -62,8 +61,6 @@ func (d *desk) removalsIn(admin *org.Cert, held *circle.Log, u dossier.Update) (
 	for _, r := range log.Records() {
 		switch {
 		case held.Has(r.ID) || r.Cert == nil:
-		case r.Kind == circle.Phrase && r.Cert.Role != org.Admin:
-			return nil, errors.New("only an admin can approve a new phrase")
 		case r.Kind == circle.Evict && order == nil && !d.receipted(r.Marshal()) && (r.Cert.Key == admin.Key || admin.Role != org.Admin):
 			removals = append(removals, wire.RemovalOf(org.Enrollee{Name: log.Enrolment().Name, Key: org.Key(r.Subject)}))
 		}

@@ -168,7 +168,7 @@ func TestHubsHoldEachRoleToItsRights(t *testing.T) {
 		owner := org.NewKey()
 		phrase := must.Get(d.Log().ForgottenPhrase(org.KeyOf(owner), d.ID))
 		o.Check(errors.Join(phrase.Sign(owner, d.Key), phrase.Approve(desk.cert, desk.key)))
-		wantRefused(t, desk.call(t, 0, &wire.Submit{Updates: []dossier.Update{{Circle: d.Log().ID(), Records: [][]byte{phrase.Marshal()}}}}), "only an admin")
+		wantRefused(t, desk.call(t, 0, &wire.Submit{Updates: []dossier.Update{{Circle: d.Log().ID(), Records: [][]byte{phrase.Marshal()}}}}), "wrong signers for a phrase")
 		if wantEvictions(t, eye.Admin, 0); eye.Staff.IsOffboarded("u0") {
 			t.Error("an admin's offboarding got in uncounted")
 		}

@@ -212,7 +212,7 @@ func TestAStandbysPassReservesTheRescuedMachinesOwnShare(t *testing.T) {
 	})
 }
 
-func TestAnAdminOfVersion4IsShownAStandbyAsAMemberWithNoShare(t *testing.T) {
+func TestAnAdminOfVersion4IsShownNeitherAStandbyNorItsShare(t *testing.T) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
 		l := lose(t, o)
 		raw := must.Get(o.Host("admin").Dial(t.Context(), o.Hubs[0].Addr))
@@ -224,7 +224,7 @@ func TestAnAdminOfVersion4IsShownAStandbyAsAMemberWithNoShare(t *testing.T) {
 		defer old.Stop()
 		devices := must.Get(wire.Call[wire.Listings](t.Context(), old, &wire.List{})).Circles[0].Devices
 		shares := must.Get(wire.Call[wire.Shares](t.Context(), old, &wire.ListShares{Shelf: l.standby.Home.Circle[0], Tickets: true}))
-		if len(devices) != 2 || devices[0].State != circle.Member || devices[1].State != circle.Member || len(shares.Held) != 0 {
+		if len(devices) != 1 || devices[0].ID != l.laptop.ID || len(shares.Held) != 0 {
 			t.Fatalf("it is shown %+v and %+v", devices, shares)
 		}
 	})

@@ -111,7 +111,7 @@ func (b *Body) checkDraft() error {
 // checkShape holds a body to the fields and signers that its kind calls for.
 func (b *Body) checkShape() error {
 	member, owner, cert := b.hasMember(), b.hasOwner(), b.Cert != nil
-	admin := cert && b.Cert.Role.Covers(org.Helpdesk) // Every release must agree, and 0.2.1 takes a helpdesk for an admin.
+	by := func(role org.Role) bool { return cert && b.Cert.Role.Covers(role) }
 	var signed bool
 	switch b.Kind {
 	case Found:
@@ -121,9 +121,9 @@ func (b *Body) checkShape() error {
 	case Leave:
 		signed = !member && !owner && !cert
 	case Evict:
-		signed = member && owner && !cert || !member && !owner && admin
+		signed = member && owner && !cert || !member && !owner && by(org.Helpdesk)
 	case Phrase:
-		signed = member && (owner && !cert || !owner && admin)
+		signed = member && (owner && !cert || !owner && by(org.Admin))
 	}
 	if b.Rivals != nil {
 		signed = b.Kind == Phrase && member && !owner && !cert && len(b.Rivals) > 1 && len(b.Rivals) <= maxRivals

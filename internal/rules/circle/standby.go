@@ -10,7 +10,7 @@ import (
 // A standby is a key that runs nowhere, and is there to admit a device when no member can. Its join
 // is an ordinary one with the time negated, so that every release agrees on which records are valid.
 
-// StandbyName is the name in a standby's join. An admin's tool of 0.3.1 lists it among the devices.
+// StandbyName is the name in a standby's join. An admin's tool of 0.3.1 lists it among one user's devices.
 const StandbyName = "standby (for rescues)"
 
 // JoinStandby is Join for a standby.

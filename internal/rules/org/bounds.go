@@ -22,6 +22,8 @@ const (
 	// firstToSync is the oldest release with which files are exchanged.
 	firstToSync = "0.3.1"
 	maxVersion  = 64
+	// earlyVersion stands for a build of 0.2.1 or earlier that gives none which can be read.
+	earlyVersion = "0.2.1-or-earlier"
 )
 
 // Bounds are what an organisation asks of all its devices.
@@ -66,6 +68,14 @@ func (b Bounds) Outdates(version string) bool {
 // TooOldToSync reports whether a version names a release that is sent nothing but logs.
 func TooOldToSync(version string) bool {
 	return semver.IsValid(tagged(version)) && Bounds{MinVersion: firstToSync}.Outdates(version)
+}
+
+// EarlyVersion returns the version to note for a device whose protocol shows that it is of 0.2.1 or earlier.
+func EarlyVersion(reported string) string {
+	if TooOldToSync(reported) {
+		return reported
+	}
+	return earlyVersion
 }
 
 // VersionRule words the least version, to follow "your organisation".

@@ -123,6 +123,8 @@ type Finding struct {
 	Absent  int // hubs that may have an account, and did not answer
 	Seal    Seal
 	Seen    Time // when it was last connected to a hub, and so unlocked
+	// Ran is the latest time at which that shows it to have been running, since a hub may read a frame late.
+	Ran Time
 	// Certain is the latest time that some opening is known not to precede.
 	Certain  Time
 	Unended  Time // when the first run began that has not said that it ended
@@ -188,6 +190,9 @@ func JudgeAt(now Time, list *org.HubList, id circle.ID, answered func(org.Key) b
 // contactLag is how long after a device has stopped a hub may still count it as connected.
 const contactLag = Time(30_000)
 
+// frameLag is how long a hub waits for a silent device, and so how late it can date the last frame.
+const frameLag = Time(8_500)
+
 // WithContact adds that the device was connected to a hub at some time, which takes its keys.
 func (f Finding) WithContact(t Time) Finding {
 	if f.Locked != 0 && t <= f.Locked+contactLag {
@@ -195,6 +200,7 @@ func (f Finding) WithContact(t Time) Finding {
 	} else if f.Seen = t; f.Opened != 0 {
 		f.Opened, f.Locked = max(f.Opened, t), 0
 	}
+	f.Ran = max(f.Ran, min(f.Seen, t-frameLag))
 	return f
 }
 
@@ -203,6 +209,7 @@ func (f Finding) WithContact(t Time) Finding {
 func (f Finding) WithPresence(now Time) Finding {
 	g := f.WithContact(now)
 	g.Seen, g.Opened = min(g.Seen, max(f.Seen, now-contactLag)), min(g.Opened, max(f.Opened, now-contactLag))
+	g.Ran = min(g.Ran, max(f.Ran, now-contactLag))
 	return g
 }
 
@@ -225,9 +232,9 @@ const (
 // UnlockedSince answers for a time.
 func (f Finding) UnlockedSince(t Time) string {
 	switch since := f.LockedSince(); {
-	case max(f.Certain, f.Seen) >= t:
+	case max(f.Certain, f.Ran) >= t:
 		return Yes
-	case since != 0 && since <= t && f.Seal.Intact():
+	case since != 0 && since <= t && f.Seen < t && f.Seal.Intact():
 		return No
 	}
 	return Unknown

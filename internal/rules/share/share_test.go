@@ -130,6 +130,8 @@ func TestAContactShowsThatADeviceWasUnlocked(t *testing.T) {
 	}{
 		{10 * minute, 5 * minute, Yes},
 		{2 * minute, 5 * minute, Unknown},
+		{5*minute + frameLag - 1, 5 * minute, Unknown}, // It may have been killed just before.
+		{5*minute + frameLag, 5 * minute, Yes},
 		{10*minute + 9000, 10*minute + 1000, No}, // The hub took a while to miss it.
 		{20 * minute, 15 * minute, Yes},          // Somebody has its signing key.
 		{20 * minute, 25 * minute, Unknown},

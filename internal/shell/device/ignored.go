@@ -87,7 +87,7 @@ func (g *ignoredFiles) open(d *Device, m mode) error {
 	if g.Store = ignored.New(d.replica, private, g.create); d.home.isRuled() {
 		g.ExpectRules()
 	}
-	d.replica.SetIgnored(uint32(g.Count()))
+	d.replica.SetIgnored(uint32(g.work()))
 	return nil
 }
 
@@ -243,7 +243,7 @@ func (g *ignoredFiles) tell() {
 		case <-done:
 			return
 		case <-time.After(ignoredPause):
-			g.d.replica.SetIgnored(uint32(g.Count()))
+			g.d.replica.SetIgnored(uint32(g.work()))
 		}
 	}
 }
@@ -268,7 +268,9 @@ func (g *ignoredFiles) close() error {
 }
 
 // IgnoredWork counts the ignored files, but for what programs leave in their units, such as git's COMMIT_EDITMSG.
-func (d *Device) IgnoredWork() int {
-	scratch := d.ignored.CountScratch()
-	return max(0, d.ignored.Count()-scratch)
+func (d *Device) IgnoredWork() int { return d.ignored.work() }
+
+func (g *ignoredFiles) work() int {
+	scratch := g.CountScratch()
+	return max(0, g.Count()-scratch)
 }

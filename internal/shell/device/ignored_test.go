@@ -77,3 +77,20 @@ func TestBadBlockAmongTheIgnoredFilesStopsNoStart(t *testing.T) {
 	n.up().reads("thesis", "synced")
 	n.reads("old.log", "private")
 }
+
+func TestMembersAreNotToldOfAUnitsScratch(t *testing.T) {
+	nodes := newCircle(t, "a", "b")
+	a, b := nodes[0], nodes[1]
+	a.put(ignore.FileName, "*.log\n", replica.Synced)
+	for _, name := range []string{"project/.git/HEAD", "project/.git/COMMIT_EDITMSG", "old.log"} {
+		a.put(name, "text", replica.Saved)
+	}
+	if a.ignored.Count() != 2 {
+		t.Fatalf("it keeps %d files to itself", a.ignored.Count())
+	}
+	a.down().up()
+	settle(a, b)
+	if plan, err := b.Owner().PlanEviction(b.ctx(), a.ID()); err != nil || plan.Ignored != 1 {
+		t.Errorf("an eviction warns of %d ignored files, %v", plan.Ignored, err)
+	}
+}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"lockbox/internal/base/tuple"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -193,14 +195,10 @@ func (m *Listings) AddDeposited() {
 	}
 }
 
-// StandbysAsMembers gives each standby the state that an admin before version 5 finds for it in the log.
-func (m *Listings) StandbysAsMembers() {
-	for _, l := range m.Circles {
-		for i, d := range l.Devices {
-			if d.State == circle.Standby {
-				l.Devices[i].State = circle.Member
-			}
-		}
+// LeaveOutStandbys is for an admin before version 5, who would take each for a member that has never been seen.
+func (m *Listings) LeaveOutStandbys() {
+	for i, l := range m.Circles {
+		m.Circles[i].Devices = slices.DeleteFunc(l.Devices, func(d dossier.Listed) bool { return d.State == circle.Standby })
 	}
 }
 

@@ -146,6 +146,13 @@ func (c *Caller) Tell(request Message) {
 	c.SendFrame(Encode(call, request))
 }
 
+type progressKey struct{}
+
+// WithProgress has each Call that is made with the result tell of its answer. That replaces any earlier function.
+func WithProgress(ctx context.Context, answered func()) context.Context {
+	return context.WithValue(ctx, progressKey{}, answered)
+}
+
 // Call sends a request and waits for an answer of type T.
 func Call[T any](ctx context.Context, c *Caller, request Message) (*T, error) {
 	call, answer := c.calls.start()
@@ -153,6 +160,9 @@ func Call[T any](ctx context.Context, c *Caller, request Message) (*T, error) {
 	c.SendFrame(Encode(call, request))
 	select {
 	case m := <-answer:
+		if answered, ok := ctx.Value(progressKey{}).(func()); ok {
+			answered()
+		}
 		return As[T](m, nil)
 	case <-c.done:
 		return nil, c.err
