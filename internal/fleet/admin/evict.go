@@ -175,6 +175,12 @@ func (ev *Evictor) EvictShown(ctx context.Context, p *Preview) (Eviction, error)
 }
 
 func (ev *Evictor) evictAsShown(ctx context.Context, c Clue, shown *Preview) (Eviction, error) {
+	select {
+	case ev.logs.evictions <- struct{}{}:
+		defer func() { <-ev.logs.evictions }()
+	case <-ctx.Done():
+		return Eviction{}, fmt.Errorf("nothing was signed, since too many other evictions are under way: %w", ctx.Err())
+	}
 	t, partial, err := ev.logs.find(ctx, c)
 	if err != nil {
 		return Eviction{}, err

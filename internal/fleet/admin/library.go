@@ -16,6 +16,7 @@ import (
 
 	"lockbox/internal/fleet/hub/register"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -25,6 +26,8 @@ const (
 	fetchesAtOnce = 16
 	// submitsForEachHub times three is less than the calls that a hub serves at once, so others do not queue behind them.
 	submitsForEachHub = 48
+	// evictionsAtOnce lets 250 begin each second with hubs 300 ms away. The rest wait their turn, and cost nothing meanwhile.
+	evictionsAtOnce = 512
 	// anyNamed stands for the user when several have been asked for by name. Nobody can have it as theirs.
 	anyNamed = "\x00"
 )
@@ -48,6 +51,7 @@ type view struct {
 	arrivals    circle.Arrivals              // once addArrivals has asked
 	rescuable   bool                         // and then: it has a standby that the policy lets admit a machine
 	memory      func() memory                // for one user's circles
+	listed      int                          // hubs that have it
 	alike       []string                     // the hubs that listed just this dossier
 }
 
@@ -61,6 +65,12 @@ type library struct {
 	copying atomic.Bool // keepCopying runs
 	lobby   lobby
 
+	// evictions is full while as many are under way as are admitted at once.
+	evictions chan struct{}
+	finds     sharing[string, sharedLookup]
+	seals     sharing[[]share.Home, *seals]
+	standbys  sharing[[]circle.ID, *standbys]
+
 	mu       sync.Mutex
 	dossiers map[circle.ID]*dossier.Dossier
 }
@@ -69,7 +79,8 @@ func newLibrary(pool *hubPool) *library {
 	return &library{
 		self: pool.self, lists: pool.lists, pool: pool, dossiers: map[circle.ID]*dossier.Dossier{},
 		copyDue: make(chan struct{}, 1), lobby: lobby{waiting: map[*unsettled]chan struct{}{}},
-		submits: make(chan struct{}, submitsForEachHub*len(pool.lists.Hubs().Hubs)),
+		evictions: make(chan struct{}, evictionsAtOnce),
+		submits:   make(chan struct{}, submitsForEachHub*len(pool.lists.Hubs().Hubs)),
 	}
 }
 
@@ -81,18 +92,17 @@ func (lib *library) gather(ctx context.Context, user string, n need) ([]*view, *
 
 // collect is gather, but does not ask why a user has no circle.
 func (lib *library) collect(ctx context.Context, user string, n need) ([]*view, *Partial, error) {
-	replies, err := each(ctx, lib.pool, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
-		return readIndex(ctx, hub, user)
-	})
-	if err != nil {
-		return nil, nil, err
+	var found lookup
+	if user == "" {
+		found = lib.lookUpOne(ctx, user, n)
+	} else {
+		found = lib.lookUpShared(ctx, user, n)
 	}
-	views, replies, err := lib.views(ctx, user, replies)
-	partial := absent(lib.lists.Hubs(), replies)
-	if lib.shareMemory(ctx, partial, views); user != "" {
-		err = lib.conclude(user, lookup{views, partial, err}).err
+	lib.shareMemory(ctx, found.partial, found.views)
+	if user != "" {
+		found = lib.conclude(user, found)
 	}
-	return views, partial, err
+	return found.views, found.partial, found.err
 }
 
 // spareEnrolments returns those of a user that founded none of some circles.
@@ -148,7 +158,8 @@ func (lib *library) viewsOf(user string, replies []indexReply) []*view {
 				v = &view{Dossier: lib.dossier(entry.Circle), holders: map[circle.RecordID]int{}, silent: len(lib.lists.Hubs().Hubs) - len(replies)}
 				views[entry.Circle] = v
 			}
-			if v.online = append(v.online, entry.Online...); entry.Digest == v.Digest {
+			v.online, v.listed = append(v.online, entry.Online...), v.listed+1
+			if entry.Digest == v.Digest {
 				v.alike = append(v.alike, r.addr)
 			}
 			for _, id := range entry.Evictions {

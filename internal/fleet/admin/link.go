@@ -97,6 +97,7 @@ type hubPool struct {
 	met         sync.Once
 	unlisted    *unlisted
 	deferred    atomic.Int64 // counts the records that a hub could not take yet
+	recalls     sharing[struct{}, memory]
 
 	ctx    context.Context // ends on close
 	cancel context.CancelFunc

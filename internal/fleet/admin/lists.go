@@ -21,6 +21,9 @@ type hubLists struct {
 	self       *credentials
 	placements placements
 
+	following sync.Mutex
+	followed  listState
+
 	mu    sync.Mutex
 	list  *org.HubList
 	rival uint64 // the highest serial that two lists are known to share
@@ -67,13 +70,43 @@ func (h *hubLists) syncNotices(ctx context.Context, hub *wire.Caller) error {
 	if err := errors.Join(h.self.register.Refresh(), h.self.register.Sync(ctx, hub)); err != nil {
 		return err
 	}
-	for _, change := range h.self.register.Changes() {
-		h.adopt(change.List)
-	}
-	if amended, err := h.amend(); err != nil || !amended {
+	synced := h.self.register.Sum()
+	if amended, err := h.follow(); err != nil || !amended && h.self.register.Sum() == synced {
 		return err
 	}
 	return h.self.register.Sync(ctx, hub)
+}
+
+// A listState is all on which the list that the register calls for depends.
+type listState struct {
+	register org.NoticeID
+	list     *org.HubList
+	rival    uint64
+}
+
+func (h *hubLists) state() listState {
+	sum := h.self.register.Sum()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return listState{sum, h.list, h.rival}
+}
+
+// follow adopts the register's lists, and amends the last, unless nothing has changed since it did so.
+func (h *hubLists) follow() (amended bool, err error) {
+	h.following.Lock()
+	defer h.following.Unlock()
+	before := h.state()
+	if before == h.followed {
+		return false, nil
+	}
+	for _, change := range h.self.register.Changes() {
+		h.adopt(change.List)
+	}
+	amended, err = h.amend()
+	if err == nil {
+		h.followed = before
+	}
+	return amended, err
 }
 
 // offer gives a hub the notices, and then a list.

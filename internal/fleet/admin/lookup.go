@@ -61,40 +61,104 @@ func (lib *library) shareMemory(ctx context.Context, partial *Partial, views []*
 	}
 }
 
-// lookUp is gather for many users, with one call to each hub.
-func (lib *library) lookUp(ctx context.Context, users []string) []lookup {
+// lookUpOne asks every hub for one user's circles or, with no user, for all that have evictions.
+func (lib *library) lookUpOne(ctx context.Context, user string, n need) lookup {
+	replies, err := each(ctx, lib.pool, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+		return readIndex(ctx, hub, user)
+	})
+	if err != nil {
+		return lookup{err: err}
+	}
+	views, replies, err := lib.views(ctx, user, replies)
+	return lookup{views, absent(lib.lists.Hubs(), replies), err}
+}
+
+// A sharedLookup has the circles of several users.
+type sharedLookup struct {
+	lookup
+	several bool
+	// unsure says that a hub refused, since it lacks part of its share. It answers only for the users whom it knows.
+	unsure bool
+}
+
+// lookUpMany is lookUpOne for several users, with one call to each hub.
+func (lib *library) lookUpMany(ctx context.Context, users []string, n need) sharedLookup {
 	var unsure atomic.Bool
-	replies, err := each(ctx, lib.pool, everyHub, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
+	replies, err := each(ctx, lib.pool, n, func(ctx context.Context, hub *wire.Caller) (*wire.Index, error) {
 		index, err := readPages(ctx, hub, func(uint16) wire.Message { return &wire.FindUsers{Users: users} })
 		unsure.CompareAndSwap(false, wire.Refused(err, wire.Denied))
 		return index, err
 	})
-	found := make([]lookup, len(users))
-	// A hub that lacks part of its share answers only for the users whom it knows.
-	if unsure.Load() && len(lib.lists.Hubs().Hubs)-len(replies) >= quorum(lib.lists.Hubs()) {
-		var singly errgroup.Group
-		singly.SetLimit(rowsAtOnce)
-		for i, user := range users {
-			singly.Go(func() error {
-				found[i].views, found[i].partial, found[i].err = lib.gather(ctx, user, everyHub)
-				return nil
-			})
-		}
-		_ = singly.Wait()
-		return found
-	}
 	var views []*view
 	if err == nil {
 		views, replies, err = lib.views(ctx, anyNamed, replies)
 	}
-	partial, byUser := absent(lib.lists.Hubs(), replies), map[string][]*view{}
-	lib.shareMemory(ctx, partial, views)
-	for _, v := range views {
-		byUser[dossier.Fold(v.User())] = append(byUser[dossier.Fold(v.User())], v)
+	return sharedLookup{lookup{views, absent(lib.lists.Hubs(), replies), err}, true, unsure.Load()}
+}
+
+// of returns one user's part, in views that the caller may add to.
+func (all sharedLookup) of(user string) lookup {
+	own := lookup{partial: all.partial, err: all.err}
+	for _, v := range all.views {
+		if dossier.Fold(v.User()) == dossier.Fold(user) {
+			own.views = append(own.views, new(*v))
+		}
+	}
+	return own
+}
+
+// lookUpShared is lookUpOne in a round that it shares with any other callers. If that
+// has not waited for this user's keepers, or they have refused it for another's sake, it asks again.
+func (lib *library) lookUpShared(ctx context.Context, user string, n need) lookup {
+	all, err := lib.finds.ask(ctx, fmt.Sprint(n), user, func(ctx context.Context, users []string) sharedLookup {
+		if len(users) == 1 {
+			return sharedLookup{lookup: lib.lookUpOne(ctx, users[0], n)}
+		}
+		return lib.lookUpMany(ctx, users, n)
+	})
+	if err != nil {
+		return lookup{err: err}
+	}
+	own := all.of(user)
+	scant := len(own.views) == 0 || slices.ContainsFunc(own.views, func(v *view) bool { return v.listed < quorum(lib.lists.Hubs()) })
+	switch {
+	case !all.several || !scant || own.partial == nil:
+		return own
+	case all.unsure:
+		return lib.lookUpOne(ctx, user, n)
+	case n == quickHubs && own.err == nil:
+		return lib.lookUpShared(ctx, user, everyHub)
+	}
+	return own
+}
+
+// lookUp is gather for many users.
+func (lib *library) lookUp(ctx context.Context, users []string) []lookup {
+	all, found := lib.lookUpMany(ctx, users, everyHub), make([]lookup, len(users))
+	if all.unsure && all.partial != nil && len(all.partial.Absent) >= quorum(lib.lists.Hubs()) {
+		var singly errgroup.Group
+		singly.SetLimit(rowsAtOnce)
+		for i, user := range users {
+			singly.Go(func() error {
+				found[i] = lib.lookUpOne(ctx, user, everyHub)
+				lib.shareMemory(ctx, found[i].partial, found[i].views)
+				return nil
+			})
+		}
+		_ = singly.Wait()
+	} else {
+		byUser := map[string][]*view{}
+		lib.shareMemory(ctx, all.partial, all.views)
+		for _, v := range all.views {
+			byUser[dossier.Fold(v.User())] = append(byUser[dossier.Fold(v.User())], v)
+		}
+		for i, user := range users {
+			found[i] = lookup{byUser[dossier.Fold(user)], all.partial, all.err}
+		}
 	}
 	doubt := lib.doubtAbsence(ctx)
 	for i, user := range users {
-		found[i] = lib.conclude(user, lookup{byUser[dossier.Fold(user)], partial, err})
+		found[i] = lib.conclude(user, found[i])
 		found[i].err = doubt(user, found[i].err)
 	}
 	return found

@@ -40,8 +40,14 @@ func (p *hubPool) recall(ctx context.Context) (memory, error) {
 
 // recallWithout asks once, and only the hubs that have just answered, so that a slow one holds up no eviction.
 func (p *hubPool) recallWithout(ctx context.Context, partial *Partial) memory {
-	replies, _ := round(ctx, p.present(partial), everyHub, 1, askMemory)
-	return p.memoryOf(replies)
+	m, err := p.recalls.ask(ctx, partial.key(), struct{}{}, func(ctx context.Context, _ []struct{}) memory {
+		replies, _ := round(ctx, p.present(partial), everyHub, 1, askMemory)
+		return p.memoryOf(replies)
+	})
+	if err != nil {
+		return p.memoryOf(nil)
+	}
+	return m
 }
 
 // present returns the links to the hubs that an answer was not built without.

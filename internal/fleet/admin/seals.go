@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -180,11 +181,25 @@ func (lib *library) addSeals(ctx context.Context, partial *Partial, views ...*vi
 }
 
 func (lib *library) sealsOf(ctx context.Context, partial *Partial, homes []share.Home) *seals {
-	if len(homes) == 0 {
+	if len(homes) == 0 || lib.self.register.Policy() == nil {
 		return nil
 	}
+	s, err := lib.seals.ask(ctx, partial.key(), homes, func(ctx context.Context, homes [][]share.Home) *seals {
+		distinct := map[share.Home]bool{}
+		for _, home := range slices.Concat(homes...) {
+			distinct[home] = true
+		}
+		return lib.readSeals(ctx, partial, slices.Collect(maps.Keys(distinct)))
+	})
+	if err != nil { // No hub answers an ended context either.
+		return lib.readSeals(ctx, partial, homes)
+	}
+	return s
+}
+
+func (lib *library) readSeals(ctx context.Context, partial *Partial, homes []share.Home) *seals {
 	return lib.askSeals(ctx, partial, func(ctx context.Context, hub *wire.Caller) (*wire.Seals, error) {
-		page, err := wire.Call[wire.Shares](ctx, hub, &wire.ListShares{Homes: homes})
+		page, err := listAccounts(homes)(ctx, hub)
 		if err != nil {
 			return nil, err
 		}

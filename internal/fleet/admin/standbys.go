@@ -90,8 +90,15 @@ func (lib *library) askStandbys(ctx context.Context, partial *Partial, circles [
 	if len(circles) == 0 {
 		return &standbys{}
 	}
-	replies, _ := round(ctx, lib.pool.present(partial), everyHub, fullQuorum, listStandbys(circles)) // The rest count as silent.
-	return standbysIn(lib.lists.Hubs(), replies)
+	told, err := lib.standbys.ask(ctx, partial.key(), circles, func(ctx context.Context, circles [][]circle.ID) *standbys {
+		distinct := slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(circles...)), circle.Compare))
+		replies, _ := round(ctx, lib.pool.present(partial), everyHub, fullQuorum, listStandbys(distinct)) // The rest count as silent.
+		return standbysIn(lib.lists.Hubs(), replies)
+	})
+	if err != nil {
+		return standbysIn(lib.lists.Hubs(), nil)
+	}
+	return told
 }
 
 func hasHadStandby(log *circle.Log) bool {

@@ -3,7 +3,6 @@ package hub
 import (
 	"context"
 
-	"lockbox/internal/fleet/hub/vault"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -42,13 +41,9 @@ func (s *shares) recall(ctx context.Context, m *wire.Policy) *wire.Refusal {
 
 // knowsOfAny reports whether some home has deposited a share or asked for one, which it does only under a policy.
 func (s *shares) knowsOfAny() bool {
-	for shelf := range vault.Shelves {
-		homes, err := s.vault.Homes(uint8(shelf))
-		if err != nil {
-			_ = s.failed(err)
-		} else if len(homes) > 0 {
-			return true
-		}
+	known, err := s.vault.HasHomes()
+	if err != nil {
+		_ = s.failed(err)
 	}
-	return false
+	return known
 }

@@ -23,12 +23,13 @@ type lists struct {
 	rescuing  *org.Notice      // and of kind Rescuing
 	ruled     int64            // the time of the first of kind Ruled
 	vouched   []*org.Notice    // all of that kind
-	bare      []*org.HubList   // those that came by themselves, as all of 0.1.0's do
+	bare      []*org.HubList   // those that came by themselves, as all of 0.1.0's do, and that no change has made
+	made      map[string]bool  // the bytes of the changes' lists
 	grounds   []*org.Notice    // the root key's, and one under each certificate: while these count, all do
 }
 
 func newLists() lists {
-	return lists{admins: map[org.Key]*org.Cert{}, revoked: map[org.Key]bool{}, retired: map[org.Key]bool{}, unreached: map[org.Key]bool{}}
+	return lists{admins: map[org.Key]*org.Cert{}, revoked: map[org.Key]bool{}, retired: map[org.Key]bool{}, unreached: map[org.Key]bool{}, made: map[string]bool{}}
 }
 
 func (l *lists) add(n *org.Notice) {
@@ -58,7 +59,7 @@ func (l *lists) add(n *org.Notice) {
 	if n.Kind == org.Rescuing && (l.rescuing == nil || Compare(n, l.rescuing) > 0) {
 		l.rescuing = n
 	}
-	if n.Kind == org.Listed {
+	if n.Kind == org.Listed && !l.made[string(n.List.Marshal())] {
 		l.bare = append(l.bare, n.List)
 	}
 	if n.Kind == org.Relisted {
@@ -68,6 +69,8 @@ func (l *lists) add(n *org.Notice) {
 		for _, key := range n.Unreached {
 			l.unreached[key] = true
 		}
+		l.made[string(n.List.Marshal())] = true
+		l.bare = slices.DeleteFunc(l.bare, func(list *org.HubList) bool { return bytes.Equal(list.Marshal(), n.List.Marshal()) })
 		l.changes = append(l.changes, n)
 		slices.SortFunc(l.changes, func(a, b *org.Notice) int { return cmp.Or(cmp.Compare(a.List.Serial, b.List.Serial), Compare(a, b)) })
 	}
@@ -85,8 +88,7 @@ func (l *lists) isRetired(h org.Hub) bool {
 // home was restored from a backup then, and that list is all that tells of the removals since.
 func (l *lists) missed() (newest *org.HubList) {
 	for _, list := range l.bare {
-		explained := slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return bytes.Equal(n.List.Marshal(), list.Marshal()) })
-		if len(l.changes) > 0 && !explained && list.Serial >= l.changes[0].List.Serial && (newest == nil || list.Replaces(newest)) {
+		if len(l.changes) > 0 && list.Serial >= l.changes[0].List.Serial && (newest == nil || list.Replaces(newest)) {
 			newest = list
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"io/fs"
 	"path"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -147,6 +148,24 @@ func fileName(dir string, h share.Home) string {
 
 // Homes lists the devices on one shelf.
 func (v *Vault) Homes(shelf uint8) ([]share.Home, error) { return v.list(devicesDir, shelf) }
+
+// HasHomes reports whether any shelf has a device. It opens only the shelves that exist.
+func (v *Vault) HasHomes() (bool, error) {
+	shelves, err := v.fsys.List(devicesDir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	for _, name := range shelves {
+		if shelf, bad := strconv.ParseUint(name, 16, 8); bad == nil {
+			homes, failure := v.Homes(uint8(shelf))
+			if len(homes) > 0 {
+				return true, err
+			}
+			err = errors.Join(err, failure)
+		}
+	}
+	return false, err
+}
 
 // All lists the standbys too.
 func (v *Vault) All(shelf uint8) ([]share.Home, error) {
