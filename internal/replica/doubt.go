@@ -118,6 +118,9 @@ func (r *Replica) ReadyAt(ctx context.Context, dir folder.DirID, path string, sc
 		}
 		return waits
 	})
+	if err == nil && scope == folder.Entries && r.AwaitsEdits() {
+		err = r.awaitEntries(ctx, dir, path)
+	}
 	return cmp.Or(err, outdated)
 }
 

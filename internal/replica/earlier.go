@@ -86,10 +86,11 @@ func (r *Replica) lastWhole(e *folder.Entry) *folder.Version {
 }
 
 // stepsBack reports whether programs here may have read or written a later version than old: one of
-// the edits that it would stand in for, or one on the way to them.
+// the edits that it would stand in for, one on the way to them, or another side of their conflict.
 func (r *Replica) stepsBack(old *folder.Version, edits []*folder.Version) bool {
 	skips, sure := r.archive.tree.Skips(old, edits, r.mayHaveServed)
-	return skips || !sure && r.catchUp.Before.Has(old.Dot) || slices.ContainsFunc(edits, r.mayHaveServed)
+	passed := func(v *folder.Version) bool { return r.Has(v) || r.mayHaveServed(v) }
+	return skips || slices.ContainsFunc(r.archive.tree.RivalsAfter(old, edits), passed) || !sure && r.catchUp.Before.Has(old.Dot) || slices.ContainsFunc(edits, r.mayHaveServed)
 }
 
 // mayHaveServed reports whether an edit may once have been whole here.

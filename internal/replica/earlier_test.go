@@ -432,3 +432,20 @@ func TestOpeningAStandInAsksTheDepotForTheCurrentVersion(t *testing.T) {
 	w.sit(n[0])
 	w.visit(c, func() { c.wantFile("f", edited) })
 }
+
+func TestNothingStandsInThatAnotherSideHasReplacedHere(t *testing.T) {
+	w, n := newWorld(t, "a", "b", "c")
+	c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
+	halfSent(w, n, func() {
+		c.put("f", []byte("saved here"))
+		w.now = w.now.Add(time.Millisecond)
+		n[0].put("f", random(3<<20))
+	})
+	e := must.Get(c.archive.tree.Lookup("f"))
+	if c.Has(e.Version) {
+		t.Fatalf("the absent side has not taken the name\n%s", Describe(c.Replica))
+	}
+	if c.Earlier(&e); e.Content == old.Content {
+		t.Error("the name has stepped back behind this device's own edit")
+	}
+}

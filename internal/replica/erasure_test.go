@@ -225,7 +225,7 @@ func TestReaderThatAStartLetsGoIsNotRefused(t *testing.T) {
 	w.run(time.Minute)
 	a.mu.Do(func() { // The edit came during a start, which this review ends.
 		a.catchUp.Starting = true
-		a.catchUp.noteWaiting(edit)
+		a.catchUp.noteWaiting(edit, nil)
 		a.catchUp.review()
 	})
 	if err := a.Doubt(must.Get(a.archive.tree.Lookup("f")).Version); err != nil {

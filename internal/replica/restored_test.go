@@ -26,12 +26,15 @@ func TestLoneDeviceWaitsToBeDialledOnlyIfItIsACopy(t *testing.T) {
 			must.Get(0, os.WriteFile(name, data, 0o600))
 		}
 	})
+	w.run(time.Second)
+	a.restart(func() {})
 	w.run(32 * time.Second)
 	if a.readyNow() == nil {
 		t.Error("it answers before a member that has joined since could dial it, with no UDP")
 	}
 	w.run(2 * time.Second)
 	must.Get(0, a.readyNow())
+	w.run(2 * recordDelay)
 	a.restart(func() {})
 	must.Get(0, a.readyNow())
 }

@@ -84,11 +84,7 @@ func (w *wants) consider(v *folder.Version, x *arrival) {
 	}
 	r.cache.soon()
 	if tree.Waiting.Has(v.Dot) {
-		r.catchUp.noteWaiting(v)
-		if x != nil && x.from != nil && x.from.caughtUp() && !r.meter.on {
-			x.from.watched = x.from.watched.Intersect(tree.Waiting)
-			x.from.watched.Add(v.Dot)
-		}
+		r.catchUp.noteWaiting(v, x)
 		for _, ref := range v.Replaces {
 			if tree.Waiting.Has(ref.Dot) && !w.expectsSmall(ref.Dot) {
 				w.demote(ref.Dot)

@@ -47,7 +47,7 @@ func (m *Machine) NoteWaiting(v *folder.Version, small bool) {
 	m.NoteChange(v)
 }
 
-// NoteChange takes any version that waits. Only a reader of its file waits for it.
+// NoteChange takes any version that waits. Only a reader of its file, or of its new name, waits for it.
 func (m *Machine) NoteChange(v *folder.Version) {
 	if m.changes.all.Has(v.Dot) {
 		return
@@ -65,6 +65,9 @@ func (m *Machine) NoteChange(v *folder.Version) {
 
 // Changes returns those that have been noted.
 func (m *Machine) Changes() causal.Set { return m.changes.all }
+
+// Found returns those that a start has found. Some may have taken effect.
+func (m *Machine) Found() causal.Set { return m.changes.found }
 
 // HasChanges reports whether any of those may still be waiting.
 func (m *Machine) HasChanges() bool { return len(m.changes.all) > 0 }

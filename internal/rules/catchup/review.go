@@ -144,8 +144,8 @@ func (m *Machine) vouchedFor(h *Holdings, s *Scene, unasked []circle.DeviceID) b
 
 func (m *Machine) endStart(h *Holdings, s *Scene) (due Due) {
 	if len(m.awaited) > 0 {
-		m.awaited = m.awaited.Intersect(h.Tree.Waiting).Minus(h.Copies.Content)
-		m.small = m.small.Intersect(m.awaited)
+		m.awaited = m.awaited.Intersect(h.Tree.Waiting) // One that is whole may wait for another's content.
+		m.small = m.small.Intersect(m.awaited).Minus(h.Copies.Content)
 	}
 	if m.Starting && !s.Probing() && !s.Expects(m.small) && !s.ExpectsRemovals() {
 		m.Starting, m.Starved = false, s.Full

@@ -101,6 +101,17 @@ func (t *records) Skips(past *Version, heads []*Version, counts func(*Version) b
 	return false, !tr.broken
 }
 
+// RivalsAfter returns the edits that have replaced a past one and still show, but have neither its bytes nor those of some heads.
+func (t *records) RivalsAfter(past *Version, heads []*Version) (rivals []*Version) {
+	for v := range t.Each(t.trailOf(past).later.Intersect(t.Shown)) {
+		alike := func(other *Version) bool { return v.Content == other.Content }
+		if v.Role == Edit && !v.Strike && !alike(past) && !slices.ContainsFunc(heads, alike) {
+			rivals = append(rivals, v)
+		}
+	}
+	return rivals
+}
+
 // Forerunner returns the last whole version of another file whose place a shown edit has taken, or
 // nil if the edit's own file has one. Saving over a conflict copy makes a new file, and so does
 // deleting a file before writing it, as git and tar do.

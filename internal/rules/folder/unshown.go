@@ -115,6 +115,26 @@ func (u *Unshown) Entering(covered func(DirID) bool) (dots causal.Set) {
 	return dots
 }
 
+// Unlisted returns those of some noted versions that would give a name which a view's directory lacks.
+func (u *Unshown) Unlisted(among causal.Set, w View, path string) (dots causal.Set) {
+	n, err := w.existing(path)
+	if err != nil {
+		return nil
+	}
+	for _, d := range n.sub {
+		lacks := func(l Link) bool {
+			_, err := w.t.At(d.id).Lookup(l.Name)
+			return l.Parent == d.id && err != nil
+		}
+		for v := range w.t.Each(u.entering[d.id].Intersect(among)) {
+			if slices.ContainsFunc(v.Names(), lacks) {
+				dots.Add(v.Dot)
+			}
+		}
+	}
+	return dots
+}
+
 // EnteringUnder is Entering for a view's directory, and all that is under it.
 func (u *Unshown) EnteringUnder(w View, path string) causal.Set {
 	n, err := w.existing(path)
