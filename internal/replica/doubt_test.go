@@ -66,7 +66,8 @@ func TestJoinerDoubtsOnlyTheNamesThatWait(t *testing.T) {
 			{"top/films", folder.Entries, false},
 			{"top", folder.Subtree, false},
 		} {
-			if sure, ready := joiner.answers(c.path, c.scope); sure != (c.want || second) || ready != sure {
+			lacksAName := !c.want && c.scope == folder.Entries // Such a listing waits, doubt or none.
+			if sure, ready := joiner.answers(c.path, c.scope); sure != (c.want || second) || ready != (sure && !lacksAName) {
 				t.Errorf("%d members, %+v: it is sure: %v, and ready: %v", len(members), c, sure, ready)
 			}
 		}

@@ -315,22 +315,6 @@ func TestRestoredStoreServesNothingOlderUnderALaterSave(t *testing.T) {
 	}
 }
 
-func TestOwnSideOfAConflictDoesNotKeepTheOtherFromItsLastWholeVersion(t *testing.T) {
-	w, n := newWorld(t, "a", "b", "c")
-	c, old := n[2], n[0].put("f", random(4<<10)).Versions[0]
-	w.run(time.Second)
-	w.isolate(c)
-	c.put("f", random(4<<10))
-	c.put("f", random(4<<10))
-	theirs := n[0].put("f", random(3<<20)).Versions[0]
-	w.run(2 * time.Second)
-	w.connectAll()
-	w.run(5 * time.Second)
-	if c.stepsBack(c.archive.tree.Get(old.Dot), []*folder.Version{c.archive.tree.Get(theirs.Dot)}) {
-		t.Errorf("nothing may stand in for the other side\n%s", Describe(c.Replica))
-	}
-}
-
 func TestRefilledStoreKeepsItsLastWholeVersionUnderLaterSaves(t *testing.T) {
 	for name, saves := range map[string]int{"many saves": 70, "a checkpoint": 3} {
 		t.Run(name, func(t *testing.T) {

@@ -13,4 +13,4 @@ a version from before the store was found to be old does not stand in.
 
 **Cost.** One more walk, of at most 64 versions, when a file that is not here has a stand-in. After a store is put back, more files give an error while their holders are away, [until it has caught up](refilled-store-denies-earlier-version.md).
 
-**Test.** `TestRestoredStoreServesNothingOlderUnderALaterSave`. `TestOwnSideOfAConflictDoesNotKeepTheOtherFromItsLastWholeVersion` guards the other way.
+**Test.** `TestRestoredStoreServesNothingOlderUnderALaterSave`. Leaving out the other side [proved wrong](name-steps-back-behind-the-other-side.md).
