@@ -20,7 +20,7 @@ The model has the first three.
 | 9: an inventory stays while a member that has taken it is fetching | All removed devices' stay while any member's own inventory says that it is fetching, or a rescued member has none. | The keepers would have had to record takers, and agree on that. |
 | 11: a believed version that is whole becomes firm | Only by a second copy, or on a lone device, as any other does | It needs no new ground for a mark. |
 | 6: a restored device abandons an unfinished inventory | Only if it lacks a header of that | A crash between two parcels looks the same, and would start 8 MB again. |
-| 11: what followed a lost version waits again | At the next start, which builds a new index, and `status` asks for that. A lone device waives a plain file at once, as it would any lost save. | The tree can take back one version, and not what rests on it. |
+| 11: a lost version holds back its unit | From the next start, which builds a new index, and `status` asks for that. | The tree can take back one version, and not what rests on it. |
 | 11: held-up saves are copied aside | When the user runs `recover` | That code exists. |
 | Only the machine that a keeper has given its piece takes inventories | Any member that a standby has admitted | Slips are useless without the standby's key, and one keeper may not have been asked. |
 
@@ -82,7 +82,7 @@ No build has passed 20,000 without a failure, and the last three fixes and the s
   If the device is lost in that time without sleeping, a rescue lacks it until a member that has collected it is on.
 - An inventory cannot take back a mark. A second rescue believes a lost version again, until its members have answered.
 - A mark does not undo a waiver. A save that was given up and later found is listed after a rescue only if it was kept, or once a member is on.
-- A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine. So does a lost version that a checkpoint vouches for.
+- A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine.
 - A device that shows a checkpoint of over 3 MiB can write no inventory.
 - A purge does not reach inventories, which go in about two weeks.
 - A rescued machine deposits what it has taken for the members that are off, since it has no report of theirs.

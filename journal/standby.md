@@ -37,7 +37,7 @@ An inventory is one device's headers and firm marks, with some content, deposite
 10. **A rescue takes only inventories that were complete:** members' as they are, and each removed device's up to a time that the user gives *for that device*, by the keepers' clock. With none, the machine is a member that is still catching up.
 11. **Their marks put versions into effect on that machine, and retire nothing.** Such a version is pending, and the mark goes no further than the machine's own inventory.
     Once every member has answered and the depot has no more, one that is whole there is firm. One that nobody holds gives way to what it hid, and the user is told its name.
-    What followed it waits again, with no waiver, and its saves are copied aside as `recover` does.
+    It holds back only its own unit, and the deletions that followed it. [Checkpoints](rescue-and-checkpoints.md) are doubted too.
 12. **A unit that is not whole there refuses every change but its deletion,** and no chore of it is done.
 
 ## What is checked
@@ -139,7 +139,6 @@ The order of building is the log, the keepers, and the commands with the console
 - Lying keepers, lost keepers' disks, and the ticket that members give back to them. That should be signed by the standby, and kept by its id, so that a thief cannot put another in its place.
 - The approval's code. The helpdesk must refuse a code that fits two requests.
 - A thief who syncs with a member before the eviction. His changes are then in that member's inventory, whatever the time, and need `restore --device`.
-- Checkpoints. What one with two signatures vouches for is firm, so rule 11 covers only later versions.
 - The order of a program's changes, pins, caches, the age of files, and ordinary parcels. A change that is unsynced and too large to keep is not listed, and the user must be told of it.
 - Of units, only that a state is kept whole or not at all, and that each change rests on the last. Two inventories may have states that were made apart. A unit that is absent at a rescued machine must not be taken for one that has failed its seal.
 - That a standby changes no count of copies, wait or verdict. The simulator checks that, with a twin circle.

@@ -11,7 +11,7 @@ import (
 // compute returns a checkpoint of what this device has, or nil while that is changing.
 func (c *checkpoints) compute() *causal.Checkpoint {
 	r, a := c.r, &c.r.archive
-	if r.catchUp.behind() || a.firm.Busy() || a.firm.Tangled() || len(a.stranded)+len(r.committer.behind)+len(a.doomed())+len(a.firm.Leaning().Intersect(a.tree.Shown)) > 0 {
+	if r.catchUp.behind() || a.firm.Busy() || a.firm.Tangled() || len(a.stranded)+len(r.committer.behind)+len(a.doomed())+len(r.leaning().Intersect(a.tree.Shown)) > 0 {
 		return nil
 	}
 	return c.local().Propose(a.waivers().Union(a.undoRecords()), pull.MaxWanted)

@@ -28,6 +28,8 @@ type checkpoints struct {
 	sidecar.Exceptions
 	// unsteady is set while their file may lack some that have taken effect.
 	unsteady bool
+	// taken is set once inventories have brought all that they have, until their checkpoints are installed.
+	taken bool
 	// going has the doomed versions while the checkpoints are being installed.
 	going causal.Set
 
@@ -40,7 +42,7 @@ func (c *checkpoints) local() checkpoint.Local {
 	r, a := c.r, &c.r.archive
 	return checkpoint.Local{
 		Circle: r.cfg.Circle, Self: r.self, Members: r.log, Log: &a.log, Firm: &a.firm, Tree: a.tree, Copies: &r.book,
-		Kept: a.kept(), Missing: a.missing, Stranded: a.stranded, Forked: a.forked(),
+		Kept: a.kept(), Missing: a.missing, Stranded: a.stranded, Forked: a.forked(), Taking: r.inventories.taking,
 	}
 }
 
@@ -139,7 +141,13 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 		c.unsteady = false
 		r.committer.unblockSoon()
 	}()
-	err := c.write(list, first)
+	var err error
+	if r.inventories.taking || c.unsteady {
+		err = r.doubtVouched(k)
+	}
+	if err == nil {
+		err = c.write(list, first)
+	}
 	if r.health.diskError(err); err != nil || r.health.err != nil {
 		return false
 	}
@@ -152,7 +160,9 @@ func (c *checkpoints) keep(k *causal.Checkpoint, agree func() bool) bool {
 
 // exceptionsTo returns what a replay would have to know, were k taken on now.
 func (c *checkpoints) exceptionsTo(k *causal.Checkpoint) sidecar.Exceptions {
-	a, verdict := &c.r.archive, c.local().Judge(k, c.forks(k))
+	a, local := &c.r.archive, c.local()
+	local.Doubting = !local.Taking && len(c.r.vouchedBy(k).Intersect(a.firm.Waiting())) > 0
+	verdict := local.Judge(k, c.forks(k))
 	e := sidecar.Exceptions{Disputed: c.Disputed.Union(verdict.Disputed), Doomed: a.doomed().Union(verdict.Doomed)}
 	if len(e.Doomed) > 0 {
 		e.Unstaged = a.log.Frontier.Dots().Minus(a.log.Covered()).Minus(a.firm.Waiting())

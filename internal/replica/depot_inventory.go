@@ -50,6 +50,8 @@ type stocking struct {
 	heeded, agreed bool
 	// failedEarly says that the depot has lacked some content while another keeper may have had it.
 	failedEarly bool
+	// rechecked has the contents that it has been asked for once every member had denied them.
+	rechecked causal.Set
 	// sound is the work on the inventory that a rescue would take, and fresh that on its successor.
 	sound, fresh *stockWork
 	// stepping is set during a step of that work, which lets go of the lock while no field shows what is in hand.
@@ -95,7 +97,7 @@ type InventoryStatus struct {
 
 func (r *Replica) inventoryStatus() InventoryStatus {
 	in, files := &r.inventories, r.archive.tree.Files
-	believed := r.archive.firm.Leaning().Intersect(files)
+	believed := r.leaning().Intersect(files)
 	status := InventoryStatus{Refusal: in.refusal, Fetching: r.stillDue().Len(), Believed: believed.Len(), Recanted: believed.Intersect(r.record.Taken.Recanted).Len()}
 	if dots := r.unsupplied(); len(dots) > 0 {
 		status.Unkept = r.unshown(dots)

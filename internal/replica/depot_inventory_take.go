@@ -123,7 +123,7 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 
 // hasTaken reports whether the headers that have been taken are durable, and all that can show does.
 func (r *Replica) hasTaken() bool {
-	if r.holdings().Advancing() {
+	if r.holdings().Advancing() || r.checkpoints.taken {
 		r.clock.SignalAt(r.cfg.Now().Add(tendDelay))
 		return false
 	}
@@ -215,7 +215,7 @@ func (s *DepotSession) chooseBodies() {
 	} else {
 		have = have.Minus(a.missing)
 	}
-	t.unasked = whole.Needed(have, r.checkpoints.ids)
+	t.unasked = whole.Needed(have, r.checkpoints.ids, r.log.Live)
 	if inventories > 0 {
 		r.inventories.taking = true
 		r.believe(&sum)
@@ -321,7 +321,7 @@ func (s *DepotSession) finishTake() {
 	if in.taking {
 		s.retryStalled()
 		r.closeCheckpoints()
-		in.taking = false
+		in.taking, r.checkpoints.taken = false, r.archive.staging() && !r.checkpoints.local().LacksListed()
 		s.tookAll()
 	}
 	if t.rescue != nil {

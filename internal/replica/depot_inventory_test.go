@@ -78,13 +78,17 @@ func (w *guarded) admit() *node {
 // rescue leaves the machine asleep as soon as it has the names.
 func (w *guarded) rescue() (m *node, taken Taken) {
 	m = w.admit()
+	return m, w.take(m)
+}
+
+func (w *guarded) take(m *node) (taken Taken) {
 	l := w.dial(m)
 	defer l.hangUp()
 	must.Get(0, m.during(func(ctx context.Context) (err error) {
 		taken, err = m.TakeInventories(ctx, circle.IDOf(w.sign), w.kem, inventory.Cut{Before: w.lost, Now: w.now})
 		return err
 	}))
-	return m, taken
+	return taken
 }
 
 // work is a sitting that is long enough to fetch all that there is, and to hear every denial.
@@ -246,31 +250,29 @@ func TestAVersionThatNobodyHasGivesWay(t *testing.T) {
 	m.wantFile("deck", old)
 }
 
-func TestWhatFollowsALostVersionWaitsAgain(t *testing.T) {
+func TestAKeptSaveThatFollowsALostOneStays(t *testing.T) {
 	w, n := newGuarded(t, "laptop", "server", "desktop")
 	laptop, desktop, old := n[0], n[2], random(200_000)
 	w.together(laptop, desktop, func() { laptop.put("draft", old) })
+	replaced := desktop.archive.tree.Files.First()
 	laptop.inOrder = true
 	laptop.put("book", random(200_000))
 	laptop.put("draft", []byte("see the book"))
 	m := w.unkept(laptop, n[1], func() {})
 	m.wantFile("draft", []byte("see the book"))
 	w.together(m, desktop, func() { w.run(30 * time.Second) })
-	if status := m.Status().Inventory; status.Recanted != 1 {
+	if status := m.Status(); status.Inventory.Recanted != 0 || status.Lost != 1 {
 		t.Errorf("its status is %+v", status)
 	}
 	m.reboot()
 	w.together(m, desktop, func() { w.run(30 * time.Second) })
 	for _, n := range []*node{m, desktop} {
-		n.wantFile("draft", old)
+		n.wantFile("draft", []byte("see the book"))
 		n.wantAbsent("book", fs.ErrNotExist)
+		if !n.archive.tree.Past.Has(replaced) || !n.book.Content.Has(replaced) {
+			t.Errorf("%s does not have the earlier draft in history", n.name)
+		}
 	}
-	l := w.dial(m)
-	defer l.hangUp()
-	if err := m.recover(laptop); !errors.Is(err, ErrLeftIncomplete) {
-		t.Fatal(err)
-	}
-	m.wantFile("Recovered from laptop/draft", []byte("see the book"))
 }
 
 func TestALoneMachineGoesOnWithoutWhatWasNotKept(t *testing.T) {

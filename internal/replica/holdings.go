@@ -12,6 +12,7 @@ func (r *Replica) holdings() *catchup.Holdings {
 		Members: r.log, Log: &a.log, Firm: &a.firm, Tree: a.tree, Copies: &r.book, Wanted: &r.wants.Queues,
 		Missing: a.missing, Skipped: a.skipped, Stranded: a.stranded, Headless: a.lost, Damaged: r.wants.damaged,
 		Written: r.author.written, Staging: a.staging(), Sums: sums{r},
+		Hearsay: r.record.Taken.Vouched, Disproved: r.record.Taken.Disproved,
 	}
 	return &r.catchUp.shown
 }

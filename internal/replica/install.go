@@ -114,7 +114,8 @@ func (c *checkpoints) remove(versions ...*folder.Version) {
 // an earlier run has begun to install them.
 func (c *checkpoints) due() bool {
 	r := c.r
-	return !r.catchUp.Partial && r.puller.from == nil && !r.inventories.taking || r.archive.staging() && (len(r.archive.doomed()) == 0 || len(c.Doomed) == 0)
+	whole := !r.catchUp.Partial && r.puller.from == nil || c.taken
+	return whole && !r.inventories.taking && !r.awaitsVouched() || r.archive.staging() && (len(r.archive.doomed()) == 0 || len(c.Doomed) == 0)
 }
 
 // finish gives effect to the checkpoints, if they are due. Their file says so first, since what
@@ -130,6 +131,7 @@ func (c *checkpoints) finish() {
 		c.writing.Unlock()
 	}
 	if c.due() {
+		c.taken = false
 		c.removeDoomed()
 	}
 }

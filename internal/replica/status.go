@@ -166,7 +166,7 @@ func (r *Replica) status() Status {
 	s.Headway = Headway{r.sending(s.Depot.Waiting), r.fetching(incoming)}
 	s.Inventory = r.inventoryStatus()
 	s.Traces = maps.Clone(r.depot.traces)
-	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Minus(a.firm.Leaning()).Len()
+	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Minus(r.leaning()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
 	untried := a.tree.Waiting.Minus(a.firm.Waived()).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(incoming).Minus(r.cache.parked)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"path"
+	"sync"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
@@ -99,8 +100,9 @@ func (rc *reconciler) tendUnits() error {
 	}
 	for again := true; again && r.health.writable() == nil; {
 		again = false
+		due := sync.OnceValue(r.unitsStillDue)
 		for _, id := range tree.UnitsToReview() {
-			if r.lacksOfUnit(id, func() { r.mu.Pace() }) {
+			if due()[id] || r.lacksOfUnit(id, func() { r.mu.Pace() }) {
 				r.alarms[Reconcile].Hopeful = true
 				continue
 			}

@@ -31,6 +31,9 @@ type depots struct {
 	tight bool
 	// mended is set once the faults have ended.
 	mended bool
+	// ahead is how wrong the keepers' clocks are. lagging says that they pass each other nothing.
+	ahead   time.Duration
+	lagging bool
 	// inventories is the quota for those.
 	inventories int64
 	// kept has what an inventory keeps as of each of its parcels.
@@ -63,7 +66,7 @@ func (w *world) openDepots() {
 }
 
 func (w *world) emptyDepot(log *circle.Log) *depot.Memory {
-	return depot.NewMemory(w.depots.nextRun(), log, func() time.Time { return genesis.Add(w.now) })
+	return depot.NewMemory(w.depots.nextRun(), log, func() time.Time { return genesis.Add(w.now + w.depots.ahead) })
 }
 
 func (d *depots) nextRun() uint64 { d.runs++; return d.runs }
@@ -121,7 +124,7 @@ func (w *world) tellKeeper(k *keeper) {
 // passParcels has each keeper collect from the other, after a moment.
 func (w *world) passParcels() {
 	d := w.depots
-	if d.passing || len(d.keepers) < 2 {
+	if d.passing || d.lagging || len(d.keepers) < 2 {
 		return
 	}
 	d.passing = true

@@ -56,6 +56,8 @@ type mishap struct {
 	// lost has the time that the user gives for each device that is, and late says that one of them is too late.
 	lost map[circle.DeviceID]time.Time
 	late bool
+	// uncut says that the user gives no time, since nobody else has had the lost devices.
+	uncut bool
 }
 
 func playMishap(s stage) {
@@ -96,6 +98,53 @@ func playMishap(s stage) {
 	w.checkLastRescue()
 }
 
+// playTrip has two devices go away from a desktop, sign checkpoints over work that the hubs may not keep, and be lost together.
+// The keepers may lag meanwhile, and their clocks be ahead.
+func playTrip(s stage) {
+	w := s.w
+	m := &mishap{world: w, desktop: w.anchor, lost: map[circle.DeviceID]time.Time{}, uncut: true}
+	w.beginShifts()
+	w.climate.retention, w.climate.checkpointAfter = pick(w, []folder.Retention{{}, {}, w.climate.retention}), pick(w, []int{1, 1, 4})
+	w.depots.inventories = scantInventories
+	for _, k := range w.depots.keepers {
+		k.SetInventories(scantInventories)
+	}
+	for range 1 + w.rng.IntN(3) {
+		m.sit(pick(w, m.atHand()))
+	}
+	m.meet()
+	for range 1 + w.rng.IntN(3) {
+		w.depots.lagging, w.depots.ahead = w.oneIn(3), pick(w, []time.Duration{0, 0, time.Hour, 2 * day})
+		if w.depots.lagging {
+			m.note(nil, "lagging keepers")
+		}
+		if w.depots.ahead > 0 {
+			m.note(nil, "keepers' clocks ahead", w.depots.ahead)
+		}
+		m.travel()
+		m.sit(pick(w, m.away()))
+		w.depots.lagging, w.depots.ahead = false, 0
+		w.passParcels()
+		pick(w, []func(){func() {}, func() { m.wait(9) }, w.crashAtWrite})()
+	}
+	m.run(10 * time.Second)
+	for _, d := range m.away() {
+		m.note(d, "lost")
+		m.lost[d.id()] = genesis.Add(m.now)
+	}
+	machine := m.rescue()
+	if w.oneIn(2) { // They take turns at first.
+		m.sit(machine)
+		m.sit(m.desktop)
+	}
+	m.checkPledges(machine)
+	w.settle()
+	if w.failure == nil {
+		m.checkNothingHidden()
+	}
+	w.checkLastRescue()
+}
+
 // playCuts has a lone device make additions that take several parcels. Rescues are then given times that fall among those.
 func playCuts(s stage) {
 	w, d := s.w, s.w.devices[0]
@@ -125,6 +174,10 @@ func playCuts(s stage) {
 
 func (m *mishap) atHand() []*device {
 	return slices.DeleteFunc(slices.Clone(m.devices), func(d *device) bool { return !m.lost[d.id()].IsZero() })
+}
+
+func (m *mishap) away() []*device {
+	return slices.DeleteFunc(m.atHand(), func(d *device) bool { return d == m.desktop })
 }
 
 // sit has the user work on a device, which may be shut before it has made an addition.
@@ -176,7 +229,7 @@ func (m *mishap) meet() {
 // travel has all but the desktop sync some work between them, which may be too large to keep.
 func (m *mishap) travel() {
 	m.note(nil, "travel")
-	away := slices.DeleteFunc(m.atHand(), func(d *device) bool { return d == m.desktop })
+	away := m.away()
 	m.apart = false
 	for _, d := range away {
 		m.wakeUp(d)
@@ -204,7 +257,7 @@ func (m *mishap) restore() {
 // loseAll may leave one to a thief, who works on it until the rescue.
 func (m *mishap) loseAll() {
 	m.run(5 * time.Second)
-	losers := slices.DeleteFunc(m.atHand(), func(d *device) bool { return d == m.desktop })
+	losers := m.away()
 	for _, d := range losers {
 		m.note(d, "lost")
 		m.lost[d.id()] = genesis.Add(m.now)
@@ -242,7 +295,13 @@ func (m *mishap) rescue() *device {
 	must.Get(0, replica.Join(d.disk.Mount(), d.tenure, log))
 	m.setHubLog(log)
 	m.run(5 * time.Second)
-	if d.taking = (&taking{by, maps.Clone(m.lost)}); m.oneIn(3) {
+	d.taking = &taking{by, maps.Clone(m.lost)}
+	for id := range m.lost {
+		if m.uncut {
+			d.taking.before[id] = standby.NoCutOff
+		}
+	}
+	if m.oneIn(3) {
 		d.fuse.crashIn = 8 + m.rng.IntN(40)
 	}
 	m.start(d)

@@ -186,10 +186,10 @@ func (w *world) checkBeliefs(survivors []*device) *problem {
 	return nil
 }
 
-// checkNothingHidden requires that a rescue has left no edit in effect that nobody has, unless a checkpoint vouches for it.
+// checkNothingHidden requires that a rescue has left no edit in effect that nobody has.
 func (m *mishap) checkNothingHidden() {
 	survivors, edits := m.survivors(), []*folder.Version(nil)
-	must.Get(0, m.anchor.proc.replica.View(func(t *folder.Tree) { edits = slices.Collect(t.Each(t.Shown.Minus(m.watch.covered))) }))
+	must.Get(0, m.anchor.proc.replica.View(func(t *folder.Tree) { edits = slices.Collect(t.Each(t.Shown)) }))
 	for _, v := range edits {
 		first := m.watch.twin[v.Dot].firstOn
 		ordinary := m.desktop != nil && first[m.desktop] > 0 && !slices.ContainsFunc(m.devices, func(d *device) bool {

@@ -11,6 +11,15 @@ func TestMishapsGetIntoTrouble(t *testing.T) {
 	}
 }
 
+func TestNoCheckpointFromATripHidesTheDesktopsFiles(t *testing.T) {
+	report := sweep(t, Sweep{Scene: "mishap-trip", First: 101, Seeds: 12})
+	for _, what := range []string{"checkpoint", "inventory taken", "lagging keepers", "keepers' clocks ahead"} {
+		if report.Counts[what] == 0 {
+			t.Errorf("no schedule had a %q", what)
+		}
+	}
+}
+
 func TestAKeeperThatLosesManyInventoriesTakesAnother(t *testing.T) {
 	sweep(t, Sweep{Scene: "stocked", First: 1116, Seeds: 1})
 }

@@ -31,3 +31,7 @@ func TestSchedulesThatRescuesFound(t *testing.T) {
 		sweep(t, Sweep{Scene: "rescues", First: seed, Seeds: 1})
 	}
 }
+
+func TestARescuedMachineAndAMemberDoNotWaitForEachOthersWord(t *testing.T) {
+	sweep(t, Sweep{Scene: "rescues", First: 26328012969, Seeds: 1})
+}

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"lockbox/internal/replica"
-	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/envelope"
@@ -23,8 +22,6 @@ type watch struct {
 	chunkKeys   map[[32]byte]content.ChunkID
 	wraps       []storedWrap
 	twin        twin
-	// covered has the versions of all checkpoints.
-	covered causal.Set
 }
 
 // An accomplice is a key that a thief admitted after the given eviction was signed.
@@ -96,7 +93,6 @@ func (p *process) tap(e replica.Event) {
 		}
 	case replica.CheckpointAdopted:
 		p.w.note(p.device, "checkpoint", e.ID.String()[:6])
-		p.w.watch.covered.AddAll(e.Dots)
 		for _, h := range p.w.watch.twin.within(e.Dots) { // It stands for the headers that it covers.
 			h.firstOn[p.device] = cmp.Or(h.firstOn[p.device], p.w.ledger.clock)
 		}

@@ -61,7 +61,7 @@ func (m *Machine) noteAnswers(h *Holdings) {
 	}
 	for i := range a.Denials {
 		denied := &a.Denials[i].Versions
-		*denied = h.unheld(denied.Intersect(h.Firm.Pending().Minus(h.Firm.Waived()).Union(h.Headless)))
+		*denied = h.unheld(denied.Intersect(h.Firm.Pending().Minus(h.Firm.Waived()).Union(h.Headless).Union(h.Hearsay)))
 	}
 	a.Denials = slices.DeleteFunc(a.Denials, func(d Denial) bool { return len(d.Versions) == 0 })
 	if len(a.Spent)+len(a.Vouched)+len(a.Denials) == 0 && a.Serial == 0 {

@@ -27,6 +27,8 @@ type Holdings struct {
 	Headless, Damaged causal.Set
 	// Written has those that this run has written.
 	Written causal.Set
+	// Hearsay has those that only a rescue's checkpoint vouches for, and Disproved those that every member has denied.
+	Hearsay, Disproved causal.Set
 	// Staging says that a checkpoint has yet to take effect.
 	Staging bool
 	Sums

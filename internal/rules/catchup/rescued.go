@@ -17,7 +17,23 @@ func (m *Machine) AwaitsFolder(h *Holdings) bool {
 
 // unwitnessed reports whether all who have answered such a device may be as empty as it is.
 func (m *Machine) unwitnessed(h *Holdings, s *Scene) bool {
-	return m.AwaitsFolder(h) && m.witnessed == 0 && !slices.ContainsFunc(s.Sources, func(s Source) bool { return s.Sound })
+	// An older member that has something may claim nothing only because it waits for this device's headers.
+	witness := func(s Source) bool {
+		return s.Sound || !h.cameByRescue(s.ID) && len(s.Headers.Minus(h.own(s.Headers.Intersect(h.headers())))) > 0
+	}
+	return m.AwaitsFolder(h) && m.witnessed == 0 && !slices.ContainsFunc(s.Sources, witness)
+}
+
+// cameByRescue reports whether a standby has admitted a device, or one of its sponsors.
+func (h *Holdings) cameByRescue(id circle.DeviceID) bool {
+	for range h.Members.Len() {
+		d, known := h.Members.Device(id)
+		if !known || d.Sponsor == id || h.Members.Rescued(id) {
+			return known && h.Members.Rescued(id)
+		}
+		id = d.Sponsor
+	}
+	return false
 }
 
 // AcceptFolder fills such a device with what it has. It has lost nothing, so it doubts nothing.

@@ -49,7 +49,9 @@ func (m *Machine) GiveUp(dots causal.Set) Due {
 }
 
 // Lost returns those that have not turned up since.
-func (m *Machine) Lost(h *Holdings) causal.Set { return m.Untold.Intersect(h.Firm.Waiting()) }
+func (m *Machine) Lost(h *Holdings) causal.Set {
+	return m.Untold.Intersect(h.Firm.Waiting()).Union(m.Untold.Intersect(h.Disproved))
+}
 
 // Told says that the user has heard of the Lost.
 func (m *Machine) Told() Due {

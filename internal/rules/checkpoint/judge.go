@@ -26,11 +26,11 @@ type Verdict struct {
 func (l Local) Judge(k *causal.Checkpoint, forks []causal.ChainID) Verdict {
 	had, covered, removed := l.Log.Frontier.Dots(), k.Frontier.Dots(), k.Dead().Minus(l.Log.Dead())
 	v := Verdict{Checkable: had.Includes(covered)}
-	believed := !v.Checkable && (len(k.Signers) > 1 || k.SignedBy(l.Self))
+	believed := !v.Checkable && (len(k.Signers) > 1 || k.SignedBy(l.Self) || l.Taking)
 	if believed {
 		v.Excused = l.Stranded.Intersect(covered).Minus(had).Minus(l.Forked)
 	}
-	if !v.Checkable {
+	if !v.Checkable || l.Doubting {
 		// One that waits counts too: what follows it must not show ahead of its successor.
 		v.Doomed = l.Tree.Shown.Union(l.Tree.Waiting).Intersect(k.Dead())
 	}

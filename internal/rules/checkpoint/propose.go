@@ -33,6 +33,10 @@ type Local struct {
 	// Stranded has those that peers cannot be given as they are, and Forked the dots of
 	// forked chains that no checkpoint covers.
 	Stranded, Forked causal.Set
+	// Taking says that the device is being filled from inventories. It has only their authors' word for all of the folder.
+	Taking bool
+	// Doubting says that a checkpoint may list content which nobody has, and so must be able to wait even if its headers are here.
+	Doubting bool
 }
 
 // Propose returns a checkpoint of what the device has, or nil if it cannot make one. It forgets

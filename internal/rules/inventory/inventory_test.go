@@ -67,8 +67,15 @@ func TestOnlyBodiesWithSomethingNewAreNeeded(t *testing.T) {
 		series(1, &Label{Dots: dots(1)}, &Label{Dots: dots(2, 3), Bare: dots(3)}),
 		series(5, &Label{Dots: dots(1, 2)}, &Label{Dots: dots(3)}, &Label{Checkpoint: causal.ID{1}}, &Label{Checkpoint: causal.ID{2}}),
 	)
-	if got := numbers(stock.Needed(dots(1), []causal.ID{{2}})); !slices.Equal(got, []byte{7, 2, 6}) {
+	isMember := func(id circle.DeviceID) bool { return id == circle.DeviceID{1} }
+	if got := numbers(stock.Needed(dots(1), []causal.ID{{2}}, isMember)); !slices.Equal(got, []byte{2, 6, 7}) {
 		t.Errorf("needs %v", got)
+	}
+	for _, p := range stock[2:] {
+		p.Depositor = circle.DeviceID{1}
+	}
+	if got := numbers(stock.Needed(dots(1), []causal.ID{{2}}, isMember)); !slices.Equal(got, []byte{5, 6, 7}) {
+		t.Errorf("with a member's inventory it needs %v", got)
 	}
 }
 
@@ -150,7 +157,7 @@ func FuzzLabel(f *testing.F) {
 			t.Fatalf("%+v comes back as %+v: %v", l, again, err)
 		}
 		whole, _ := series(1, l, l).Whole()
-		whole.Needed(l.Firm, nil)
+		whole.Needed(l.Firm, nil, func(circle.DeviceID) bool { return true })
 		whole.Recall(l.Dots)
 	})
 }
@@ -158,6 +165,7 @@ func FuzzLabel(f *testing.F) {
 func FuzzMemory(f *testing.F) {
 	f.Add(series(1, &Label{Checkpoint: causal.ID{1}}, &Label{Dots: dots(1, 3), Kept: dots(1), End: true, Complete: true}).Recall(nil).Append(nil))
 	f.Add((&Taken{Headers: dots(1, 2), Believed: dots(2), Due: dots(1)}).Append(nil))
+	f.Add((&Taken{Vouched: dots(1, 2), Disproved: dots(2)}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if m := LoadMemory(b); m != nil && !slices.Equal(LoadMemory(m.Append(nil)).Append(nil), m.Append(nil)) {
 			t.Fatalf("%x does not come back", b)

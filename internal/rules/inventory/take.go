@@ -5,6 +5,7 @@ import (
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/parcel"
 )
 
@@ -57,17 +58,17 @@ func (stock Stock) Sum() (sum Series) {
 	return sum
 }
 
-// Needed returns the parts whose bodies a device needs, with the checkpoints first. Each device's inventory
-// has much the same headers, so most bring nothing new.
-func (stock Stock) Needed(headers causal.Set, checkpoints []causal.ID) (needed Stock) {
-	headers, checkpoints = slices.Clone(headers), slices.Clone(checkpoints)
+// Needed returns the parts whose bodies a device needs. Each device's inventory has much the same headers, so most bring nothing new.
+//
+// Those of members come first, and each checkpoint where it was written. So the taker has shown what a checkpoint removes, and its
+// history can give that back.
+func (stock Stock) Needed(headers causal.Set, checkpoints []causal.ID, isMember func(circle.DeviceID) bool) (needed Stock) {
+	headers, checkpoints, stock = slices.Clone(headers), slices.Clone(checkpoints), slices.Clone(stock)
+	slices.SortStableFunc(stock, func(a, b *Part) int { return btoi(isMember(b.Depositor)) - btoi(isMember(a.Depositor)) })
 	for _, p := range stock {
 		if id := p.Label.Checkpoint; id != (causal.ID{}) && !slices.Contains(checkpoints, id) {
 			needed, checkpoints = append(needed, p), append(checkpoints, id)
-		}
-	}
-	for _, p := range stock {
-		if !headers.Includes(p.Label.Dots) {
+		} else if !headers.Includes(p.Label.Dots) {
 			needed = append(needed, p)
 			headers.AddAll(p.Label.Dots.Minus(p.Label.Bare))
 		}
@@ -108,6 +109,9 @@ type Taken struct {
 	Recanted causal.Set
 	// Due has the contents that are still to be fetched from the depot, and Absent those that it has lacked.
 	Due, Absent causal.Set
+	// Vouched has the versions that are firm only on the word of a checkpoint from an inventory, until some member is known
+	// to hold them. Disproved has those that every member has denied. A member that is given such a checkpoint has these too.
+	Vouched, Disproved causal.Set
 }
 
 func (t *Taken) sets() []*causal.Set {
@@ -116,16 +120,21 @@ func (t *Taken) sets() []*causal.Set {
 
 // Append encodes t, as nothing if none has been taken.
 func (t *Taken) Append(b []byte) []byte {
-	if len(t.Headers) == 0 {
-		return b
+	if len(t.Vouched)+len(t.Disproved) > 0 {
+		return appendSets(b, append(t.sets(), &t.Vouched, &t.Disproved))
+	} else if len(t.Headers) > 0 {
+		return appendSets(b, t.sets())
 	}
-	return appendSets(b, t.sets())
+	return b
 }
 
 // ReadTaken decodes what Append wrote at the end of a record.
 func ReadTaken(r *compact.Reader) (t Taken) {
 	if r.More() {
 		readSets(r, t.sets())
+	}
+	if r.More() {
+		readSets(r, []*causal.Set{&t.Vouched, &t.Disproved})
 	}
 	return t
 }

@@ -35,16 +35,22 @@ type version struct {
 }
 
 // holdings are what a device has, or what an inventory gives.
-type holdings struct{ headers, firm, chunks set }
+type holdings struct {
+	headers, firm, chunks set
+	checkpoint
+}
 
 func (h *holdings) add(more holdings) {
 	h.headers, h.firm, h.chunks = h.headers|more.headers, h.firm|more.firm, h.chunks|more.chunks
+	h.vouched, h.dead = h.vouched|more.vouched, h.dead|more.dead
 }
 
 type device struct {
 	name string
 	holdings
 	backup holdings
+	// installed is as much of its checkpoint as has taken effect.
+	installed checkpoint
 	// believed has the marks that it has taken from inventories, and unasked the members that have yet to answer for those.
 	believed set
 	unasked  []*device
@@ -106,7 +112,7 @@ func (w *inventoryWorld) whole(h holdings) (s set) {
 
 // shown returns the versions that have taken effect.
 func (w *inventoryWorld) shown(d *device) set {
-	return w.whole(d.holdings) | d.headers&(d.firm|d.believed)
+	return (w.whole(d.holdings) | d.headers&(d.firm|d.believed|d.installed.vouched)) &^ d.installed.dead
 }
 
 // replaced returns all that some versions replace.
@@ -151,6 +157,8 @@ func (w *inventoryWorld) write(d *device, file, size int, edit bool) {
 }
 
 func (w *inventoryWorld) meet(a, b *device) {
+	w.hearCheckpoint(a, b.checkpoint)
+	w.hearCheckpoint(b, a.checkpoint)
 	a.add(b.holdings)
 	a.firm |= w.whole(a.holdings)
 	b.holdings = a.holdings
@@ -168,11 +176,15 @@ func (w *inventoryWorld) believe(d *device, h holdings) {
 		d.believed, h.firm = d.believed|h.firm, 0
 	}
 	d.add(h)
+	d.installed = d.checkpoint
 	d.unasked = those(w.members(), func(other *device) bool { return other != d })
 }
 
 // review ends a device's beliefs once nobody is left to ask, and nothing to fetch. It tells its user what is lost.
 func (w *inventoryWorld) review(d *device) {
+	if w.unproven(d) == 0 || w.broken == "a-checkpoint-is-installed-at-once" {
+		d.installed = d.checkpoint
+	}
 	if d.due != 0 || slices.ContainsFunc(d.unasked, func(other *device) bool { return other.removed == 0 }) || w.broken == "beliefs-never-end" {
 		return
 	}
@@ -182,6 +194,7 @@ func (w *inventoryWorld) review(d *device) {
 	if d.believed &= w.whole(d.holdings); len(w.members()) == 1 { // With company, only a second copy makes a version firm.
 		d.firm |= d.believed
 	}
+	w.doWithout(d)
 }
 
 func (w *inventoryWorld) stolenMember() bool {

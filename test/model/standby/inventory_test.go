@@ -93,7 +93,7 @@ func (w *inventoryWorld) fetch(d *device) {
 // choose returns what a device would add now. Small files go first, then the newest, and then
 // the versions that it has kept so far of the files that do not fit.
 func (w *inventoryWorld) choose(d *device, kept set) addition {
-	a := addition{at: w.now, holdings: holdings{headers: d.headers, firm: d.firm | d.believed}, fetching: d.due != 0}
+	a := addition{at: w.now, holdings: holdings{headers: d.headers, firm: d.firm | d.believed, checkpoint: d.installed}, fetching: d.due != 0}
 	files := slices.Collect((w.current(d) & w.whole(d.holdings)).each)
 	slices.Reverse(files)
 	isSmall := func(v int) bool { return w.sizeOf(w.versions[v].chunks) < quota/64 }

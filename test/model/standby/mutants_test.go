@@ -50,6 +50,9 @@ var unsound = []struct {
 	{inventories, "one-time-for-all", "4", inventories.draw(63)},
 	{inventories, "receipts-count", "1", inventories.draw(62)},
 	{inventories, "a-restored-device-goes-on", "3", []step{{verb: "save", b: 1}, {verb: "save", b: 1}, {verb: "invite"}, {verb: "restore", a: 7}, {"rescue", 1, 1, 1}}},
+
+	{trips, "a-checkpoint-is-installed-at-once", "11", trips.draw(37)},
+	{trips, "a-checkpoint-is-never-taken-back", "8", trips.draw(44)},
 }
 
 func TestEachRuleIsNeeded(t *testing.T) {

@@ -19,6 +19,7 @@ func playInventories(m mutant, steps []step) *story {
 			w.now++
 			w.do(s)
 			w.expire()
+			w.checkUnharmed()
 		}
 	}
 	w.checkEnd()
@@ -74,6 +75,15 @@ func (w *inventoryWorld) userDoes(d *device, s step) {
 			w.meet(d, other)
 			w.tell("%s meets %s", d.name, other.name)
 			w.tend(other, s.c%3 == 0)
+		}
+	case "checkpoint":
+		other := nth(w.inHand(), s.b)
+		w.meet(d, other)
+		w.sign(d, other)
+	case "trip":
+		if other := nth(w.inHand(), s.b); other != d {
+			w.trip(d, other, s)
+			return
 		}
 	case "save":
 		size := nth([]int{0, small, small, small, large, huge}, s.b)
@@ -214,11 +224,18 @@ func (w *inventoryWorld) checkEnd() {
 	for _, d := range all {
 		w.fetch(d)
 	}
-	for _, a := range all {
-		for _, b := range those(all, func(b *device) bool { return b != a }) {
-			w.meet(a, b)
+	for again := true; again; { // A checkpoint brings new questions, and their answers new versions.
+		versions, asked := len(w.versions), true
+		for _, a := range all {
+			for _, b := range those(all, func(b *device) bool { return b != a }) {
+				w.meet(a, b)
+			}
+			w.review(a)
 		}
-		w.review(a)
+		for _, d := range all {
+			asked = asked && d.installed == d.checkpoint
+		}
+		again = len(w.versions) > versions || !asked
 	}
 	for _, d := range all {
 		if w.current(d) != w.current(all[0]) {

@@ -87,7 +87,7 @@ func those[T any](list []T, keep func(T) bool) []T {
 }
 
 func TestSchedulesKeepTheInvariants(t *testing.T) {
-	for _, w := range []world{access, inventories} {
+	for _, w := range []world{access, inventories, trips} {
 		t.Run(w.name, func(t *testing.T) {
 			t.Parallel()
 			for seed := *from; seed < *from+*seeds; seed++ {
