@@ -11,6 +11,22 @@ A device writes it on the bulk lane when that has nothing else to do, one parcel
 What a device has written is a row of its index, and the depot lists each series' last parcel and length. If the two differ, as after a restore, a crash or a change of keeper, the device reads its own labels.
 That is the taker with another key, so rule 6 needs no way to notice a restore.
 
+## When the room is full
+
+Ten saves of a deck filled a room that was promised five times the folder. Replaced versions have to give way, but they are also what undoes a thief's overwriting, and a hub cannot tell him from the owner.
+
+| Option | Why not |
+|---|---|
+| A full room begins a fresh series, and the hub lets the old one go early | A thief completes an empty one, and the names go too. Allowing that only for young series still gives him the last day's work. |
+| Add a file that is saved often less often | The last version must be kept at a sleep, and the room is full by then. |
+| The hub frees chunks that a member names | A parcel's list is signed, and keepers mend what is missing from it. |
+| **Content beyond half the quota goes in parcels beside the series, which their author may withdraw** | Chosen. The directive and the receipt exist, and a hub of 0.4.0 just keeps them. |
+
+So a thief can take back only what was added while the room was over half full, and no name. A spare lists all of its chunks, and is nobody's base.
+A spare with several files goes only once all are replaced. `status` names what then finds no room.
+
+The bound of 100,000 files was the device's guess at a hub's memory, and hid what it dropped. The hub has its own bound, so the guess is gone. That one is now for each series, or a fresh one had only what its predecessor left.
+
 ## Where it is blunter than the rules
 
 The model has the first three.
@@ -84,6 +100,6 @@ No build has passed 20,000 without a failure, and the last three fixes and the s
 - A mark does not undo a waiver. A save that was given up and later found is listed after a rescue only if it was kept, or once a member is on.
 - A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine.
 - A device that shows a checkpoint of over 3 MiB can write no inventory.
-- A purge does not reach inventories, which go in about two weeks.
-- A rescued machine deposits what it has taken for the members that are off, since it has no report of theirs.
+- A purge takes a week to reach the hubs, since a thief can purge too.
+- A rescued machine that is still fetching from a silent keeper says so until that is back or removed.
 - Nothing yet gets an evicted standby's inventories back, though they stay for 30 days.

@@ -34,7 +34,7 @@ The model's world `trips` has checkpoints, and a new invariant: no device but a 
 0.4.0's two rules are mutants. To install at once failed 151 of 20,000 schedules, and never to mend 209, both counted before the end of a schedule went on meeting until nothing changed.
 
 The simulator's scene `mishap-trip` has two devices sign checkpoints away from a desktop, with keepers that lag and whose clocks are ahead. No scene's check excuses a checkpoint any more.
-SWEEPS
+On 0.4.0's rule 3 of its first 100 schedules list a file that nobody has. [The sweeps](inventories.md#sweeps) of the new rules are with the others.
 
 ## Wrong guesses
 

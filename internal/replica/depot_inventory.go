@@ -32,6 +32,8 @@ type inventories struct {
 	own inventory.Memory
 	// dueAt, unless zero, is when to look for what has changed.
 	dueAt time.Time
+	// metered has the contents that wait for another network.
+	metered causal.Set
 	// refusal says why the last names were not taken.
 	refusal error
 	// rescue is the call of TakeInventories that waits for a session. taking is set from the first header
@@ -82,12 +84,18 @@ type InventoryStatus struct {
 	At time.Time
 	// Kept counts the current files whose content is in it, and Unlisted those whose current version it has not even named.
 	Kept, Unlisted int
+	// Short has the current files whose content it should keep, and has found no room for.
+	Short stakes.Files
+	// Metered counts those that wait for a network that is not, in a circle of one.
+	Metered int
 	// Busy says that more may be about to be added.
 	Busy bool
 	// Refusal says why the depot takes no more names, if it does not.
 	Refusal error
 	// Fetching counts the contents that it has yet to get from inventories.
 	Fetching int
+	// Unconfirmed counts the files here that an inventory calls synced, while no member has reported.
+	Unconfirmed int
 	// Believed counts the files that are listed only because an inventory calls them synced. Recanted
 	// counts those of them that nobody has, and that leave the folder at the next start.
 	Believed, Recanted int
@@ -99,12 +107,19 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 	in, files := &r.inventories, r.archive.tree.Files
 	believed := r.leaning().Intersect(files)
 	status := InventoryStatus{Refusal: in.refusal, Fetching: r.stillDue().Len(), Believed: believed.Len(), Recanted: believed.Intersect(r.record.Taken.Recanted).Len()}
+	status.Unconfirmed = r.unconfirmed().Intersect(r.book.Content).Len()
 	if dots := r.unsupplied(); len(dots) > 0 {
 		status.Unkept = r.unshown(dots)
 	}
 	if sound, _ := in.own.Current(); sound != nil && len(r.log.Serving()) > 0 {
 		status.At, status.Kept = time.Unix(0, sound.Ended), sound.Kept.Intersect(files).Len()
 		status.Unlisted = files.Minus(sound.Headers).Len()
+		if len(r.book.Peers) == 0 {
+			status.Metered = in.metered.Intersect(files).Minus(sound.Kept).Len()
+		}
+		if short := sound.Short.Intersect(files).Minus(sound.Kept); len(short) > 0 {
+			status.Short = stakes.Files{Count: short.Len(), Paths: somePaths(r.archive.tree, short)}
+		}
 	}
 	if s := r.depot.session; s != nil && s.own != nil && s.own.Quota > 0 {
 		status.Busy = s.stirred || s.stepping || !s.agreed || !in.dueAt.IsZero() || s.pending != nil || s.sound.busy() || s.fresh != nil
@@ -119,6 +134,17 @@ func (w *stockWork) busy() bool {
 func (r *Replica) saveInventories() {
 	if len(r.inventories.own) > 0 {
 		r.archive.rows.Put(inventoryRow, r.inventories.own.Append(nil))
+	}
+}
+
+// purgeInventories has those that name some purged versions replaced, so that the hubs let them go a week later.
+func (r *Replica) purgeInventories(dots causal.Set) {
+	for _, s := range r.inventories.own {
+		if len(s.Headers.Intersect(dots)) > 0 {
+			s.Purged = true
+			r.index.touch()
+			r.depot.stir()
+		}
 	}
 }
 
@@ -247,7 +273,7 @@ func (s *DepotSession) chooseWork() {
 func (s *DepotSession) look() {
 	r := s.r
 	r.inventories.dueAt = time.Time{}
-	if s.fresh == nil && (s.sound == nil || s.sound.Outworn(r.cfg.Now()) && !r.meter.on) {
+	if s.fresh == nil && (s.sound == nil || r.inventories.own.Outworn(r.cfg.Now()) && !r.meter.on) {
 		s.fresh = &stockWork{Series: &inventory.Series{Series: parcel.Series{Usable: true}}}
 	}
 	for _, w := range [...]*stockWork{s.sound, s.fresh} {
@@ -265,9 +291,9 @@ func (s *DepotSession) advanceStock(w *stockWork) bool {
 	switch {
 	case w.unjudged && (w.Complete || !w.naming):
 		s.judgeContent(w)
-	case w.batch == nil && len(w.queue) > 0 && (!w.naming || w.Complete && s.r.policy(w).IsSmall(w.queue[0].Size)):
+	case w.batch == nil && len(w.queue) > 0 && (!w.naming || s.goesAheadOfNames(w)):
 		s.beginBatch(w)
-	case w.naming && (w.batch == nil || w.batch.large):
+	case w.naming && (w.batch == nil || w.batch.large || w.batch.retries > 0):
 		s.sealStock(w, nil)
 	case w.batch != nil:
 		return s.advanceBatch(w)
@@ -275,6 +301,12 @@ func (s *DepotSession) advanceStock(w *stockWork) bool {
 		w.naming = true
 	}
 	return true
+}
+
+// goesAheadOfNames reports whether the next content is so little that the names can wait for it. They never share the fate of what may be refused or withdrawn.
+func (s *DepotSession) goesAheadOfNames(w *stockWork) bool {
+	policy := s.r.policy(w)
+	return w.Complete && !w.refused && !policy.Crowded(s.own.Room) && policy.IsSmall(w.queue[0].Size)
 }
 
 // namesDue returns the first checkpoint and the headers that a series lacks. It reports false while damage leaves a gap among those.
@@ -286,12 +318,8 @@ func (s *DepotSession) namesDue(w *stockWork) (_ *causal.Checkpoint, headers cau
 		}
 	}
 	headers = a.log.Frontier.Dots().Intersect(a.kept()).Minus(s.r.unsendable()).Minus(s.unreadable).Minus(w.Headers.Minus(w.Bare.Minus(a.missing)))
-	gaps := headers.Intersect(a.missing)
-	for v := range a.tree.Each(causal.SetOf(gaps.Intersect(a.tree.Waiting).Take(folder.StepRows)...)) {
-		if v.Kind == folder.Stub { // Its header is sound, and its body has yet to come.
-			gaps.Remove(v.Dot)
-		}
-	}
+	// A stub that waits has a sound header, and its body has yet to come.
+	gaps := headers.Intersect(a.missing).Minus(a.tree.Waiting.Intersect(a.firm.Stubs()))
 	return nil, headers.Minus(gaps), a.log.Covered().Includes(gaps)
 }
 
@@ -351,6 +379,9 @@ func (s *DepotSession) sealStock(w *stockWork, batch *stockBatch) {
 	l.Time, l.Fetching = r.cfg.Now().UnixNano(), len(r.stillDue()) > 0 || (w.Fetching || w.Parcels == 0 && len(r.record.Taken.Headers) > 0) && (!last || r.hasUnjudged(w))
 	if batch != nil {
 		l.Kept, l.Bytes, contents.Chunks = batch.kept, batch.cost, batch.chunks
+		if l.End && !w.Open && !l.Complete && contents.Body == nil && len(l.Firm) == 0 && l.Fetching == w.Fetching {
+			l.Spare, contents.Marks.Yields = batch.spare, batch.spare > 0
+		}
 	} else if contents.Body == nil && len(l.Firm) == 0 && !l.Complete && l.Fetching == w.Fetching && (!l.End || !w.Open) {
 		if l.End && w.Complete { // It lacks no name, so no parcel's answer will end a pause.
 			r.inventories.refusal = nil
@@ -362,7 +393,7 @@ func (s *DepotSession) sealStock(w *stockWork, batch *stockBatch) {
 		contents.For = append(contents.For, standby.ID)
 	}
 	if w.Parcels > 0 {
-		contents.Bases = []parcel.ID{w.Last}
+		contents.Bases = []parcel.ID{w.Tip}
 	}
 	var sealed *parcel.Sealed
 	err := lock.Without(&r.mu, func() (err error) { sealed, err = s.sealer.Seal(contents, r.cfg.Rand); return err })

@@ -19,12 +19,18 @@ import (
 // maxStockRetries is how often a batch is tried again. Each ordinary parcel that goes meanwhile can take some of its chunks.
 const maxStockRetries = 8
 
+// manyItems is more than go in a parcel for which a depot reserves room in its memory.
+const manyItems = 32
+
 // keeping is a series' part in that.
 type keeping struct {
 	queue []inventory.Item
 	batch *stockBatch
 	// tried has the contents that this session has queued, and pins those that it has looked at for being pinned.
 	tried, pins causal.Set
+	// refused says that the depot has refused a batch. roomThen is the room that it had.
+	refused  bool
+	roomThen int64
 	// earlier has, by their units, the replaced contents that the last inventory keeps. It is made on demand.
 	earlier map[folder.DirID]inventory.Item
 }
@@ -34,7 +40,8 @@ type stockBatch struct {
 	load
 	items []inventory.Item
 	kept  causal.Set
-	cost  int64
+	// cost is what it counts against the budget, and spare is as in the label.
+	cost, spare int64
 	// retries counts the times that the depot has let go of chunks that it said it had.
 	retries int
 }
@@ -67,6 +74,11 @@ func (s *DepotSession) judgeContent(w *stockWork) {
 		w.Judged = slices.Clone(w.Kept)
 	}
 	w.Quota, w.unjudged = s.own.Quota, false
+	w.Short = w.Short.Intersect(tree.Files)
+	if w.refused && s.own.Room > w.roomThen+w.Quota/16 {
+		w.refused = false
+		w.tried.RemoveAll(w.Short)
+	}
 	here := tree.Files.Intersect(r.book.Content.Union(r.committer.undurable())).Minus(r.unsendable())
 	pins := here.Intersect(r.pins.Versions()).Minus(w.Kept).Minus(w.pins)
 	due := here.Minus(w.Judged).Union(pins).Minus(w.tried)
@@ -85,14 +97,28 @@ func (s *DepotSession) judgeContent(w *stockWork) {
 			r.addToItem(&items[len(items)-1], v)
 		}
 	}
+	var looked causal.Set
+	for _, it := range items {
+		looked.AddAll(it.Dots)
+	}
+	passed := slices.Clone(looked)
 	items = r.policy(w).Choose(items, func(it inventory.Item) (inventory.Item, bool) { return s.keptInstead(w, it) })
 	for _, it := range items {
 		due.RemoveAll(it.Dots)
+		passed.RemoveAll(it.Dots)
+	}
+	if r.policy(w).Alone { // Nothing else has them.
+		w.Short.AddAll(passed)
 	}
 	w.Judged.AddAll(due)
-	if r.meter.on { // The rest waits for a look on another network.
-		items = slices.DeleteFunc(items, func(it inventory.Item) bool { return r.policy(w).IsBacklog(it) || !r.policy(w).IsSmall(it.Size) })
-	}
+	r.inventories.metered = r.inventories.metered.Minus(looked)
+	items = slices.DeleteFunc(items, func(it inventory.Item) bool {
+		waits := r.awaitsUnmetered(w, it)
+		if waits {
+			r.inventories.metered.AddAll(it.Dots)
+		}
+		return waits
+	})
 	if w.batch != nil && w.batch.large && len(items) > 0 { // The depot keeps what it has had of that.
 		w.queue, w.batch = slices.Concat(w.batch.items, w.queue), nil
 	}
@@ -100,6 +126,12 @@ func (s *DepotSession) judgeContent(w *stockWork) {
 		w.tried.AddAll(it.Dots)
 	}
 	w.queue = append(items, w.queue...)
+}
+
+// awaitsUnmetered reports whether an item waits for a look on another network. A new save of an only device has no other way out.
+func (r *Replica) awaitsUnmetered(w *stockWork, it inventory.Item) bool {
+	policy := r.policy(w)
+	return r.meter.on && !r.inventories.own.HasKept(it.Dots) && (policy.IsBacklog(it) || !policy.Alone && !policy.IsSmall(it.Size))
 }
 
 // hasUnjudged reports whether some content from inventories has come since a series' files were last looked at.
@@ -175,7 +207,7 @@ func (s *DepotSession) beginBatch(w *stockWork) {
 		picks, b.size = append(picks, its...), b.size+it.Size
 		b.kept.AddAll(it.Dots)
 		if policy.IsBacklog(it) {
-			b.cost += policy.Cost(it)
+			b.cost += it.Size
 		}
 	}
 	b.chunks = lock.Without(&r.mu, func() (ids []content.ChunkID) {
@@ -199,7 +231,7 @@ func (s *DepotSession) picksOf(w *stockWork, it inventory.Item) (picks []pick) {
 		}
 		p := pick{Version: v}
 		for _, ref := range v.Replaces[:min(len(v.Replaces), 4)] {
-			if old := r.archive.tree.Named(ref); old != nil && v.Content.Size > maxResent && w.Kept.Has(old.Dot) && r.Has(old) {
+			if old := r.archive.tree.Named(ref); old != nil && v.Content.Size > maxResent && w.Kept.Has(old.Dot) && !w.IsSpare(old.Dot) && r.Has(old) {
 				p.base = old
 			}
 		}
@@ -222,7 +254,11 @@ func (s *DepotSession) advanceBatch(w *stockWork) bool {
 		return false
 	case b.weighing:
 		b.weighing, b.unsent = false, b.lacked()
-		if !s.own.Takes(s.r.store.Chunks.Weigh(b.unsent)) {
+		bytes := s.r.store.Chunks.Weigh(b.unsent)
+		if b.spare == 0 && !w.naming && s.r.policy(w).IsSpare(bytes, s.own.Room) {
+			b.spare = bytes
+		}
+		if !s.own.Takes(bytes) && !s.makeRoom(s.own.Lacks(bytes), b) {
 			s.batchRefused(w, false)
 		}
 	case len(b.unsent) > 0:
@@ -234,14 +270,40 @@ func (s *DepotSession) advanceBatch(w *stockWork) bool {
 	return true
 }
 
-// batchRefused passes over a batch until the next session, unless it is worth another try. It lets go of the lock meanwhile.
+// makeRoom withdraws replaced content for a batch, and reports whether that frees so many bytes.
+func (s *DepotSession) makeRoom(bytes int64, b *stockBatch) bool {
+	r := s.r
+	for _, series := range r.inventories.own {
+		gone := series.GiveWay(bytes, r.archive.tree.Files.Union(r.archive.retained()))
+		for _, spare := range gone {
+			s.queue(lane.Bulk, parcel.NewRelease(r.cfg.Sign, spare.ID, parcel.Discarded))
+			s.own.Room += spare.Room
+		}
+		if gone != nil {
+			b.retries = max(b.retries, maxStockRetries-1) // One more try brings the chunks that it shared with those.
+			r.index.touch()
+			return true
+		}
+	}
+	return false
+}
+
+// batchRefused passes over a batch until the next session or more room, unless it is worth another try. It lets go of the lock meanwhile.
 func (s *DepotSession) batchRefused(w *stockWork, missing bool) {
 	b := w.batch
 	if missing && b.retries < maxStockRetries {
 		b.retries, b.unasked = b.retries+1, b.chunks
 		return
 	}
-	w.batch = nil
+	w.batch, w.refused, w.roomThen = nil, true, s.own.Room
+	w.Short.AddAll(b.kept)
+	if len(b.items) > manyItems && len(b.unsent) == 0 { // It had room for the bytes. So it has too many files, and the next batches would fare no better.
+		for _, it := range w.queue {
+			w.Short.AddAll(it.Dots)
+		}
+		w.queue = nil
+	}
+	s.r.index.touch()
 	for _, it := range b.items {
 		if instead, ok := s.keptInstead(w, it); ok {
 			w.queue = append(w.queue, instead)

@@ -86,7 +86,7 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 			return true, cmp.Or(r.health.usable(), x.err)
 		case x.done:
 			return r.hasTaken(), nil
-		case s != nil && s.own == nil:
+		case s != nil && s.own == nil, s == nil && r.depot.none:
 			return true, nil
 		case s != nil && s.mayStock():
 			until = r.cfg.Now().Add(rescuePatience)

@@ -126,7 +126,7 @@ func (r *Replica) Status() (s Status) {
 
 func (r *Replica) status() Status {
 	a := &r.archive
-	thin, incoming := a.unsynced(a.owed()), r.wants.coming()
+	thin, incoming := a.unsynced(a.owed()).Minus(r.unconfirmedChanges()), r.wants.coming()
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
 	thin = thin.Minus(gone) // They are not on this device either, and count as absent.
 	for f := range r.peers.flows() {

@@ -99,10 +99,7 @@ func (r *run) rescue(laptop *machine, allLost bool) {
 		return
 	}
 	next := r.anotherThan(fresh)
-	var status struct{ Depot string }
-	if r.squeeze == nil || !fresh.get(&status, "status") || status.Depot != "full" { // It deposits the rescued files too.
-		r.mustFit(c, tightQuota/128, "just after its rescue")
-	}
+	r.mustFit(c, tightQuota/128, "just after its rescue")
 	if r.squeeze == nil {
 		r.finishWork(fresh, r.now())
 	}

@@ -93,7 +93,7 @@ func (p *process) pledge() *pledge {
 		switch {
 		case kept.Has(e.Dot):
 			x.kept = append(x.kept, e)
-		case e.Content.Size < smallFile && recent && held.Has(e.Dot) && !p.everMetered && !w.depots.tight && !p.lacks(e.Content) && e.Content.Stored() && e.Version.Role == folder.Edit:
+		case e.Content.Size < smallFile && recent && held.Has(e.Dot) && !p.everMetered && !p.lacks(e.Content) && e.Content.Stored() && e.Version.Role == folder.Edit:
 			w.fail(Kept, "%v's inventory does not keep %s, which is small and new", p.device, e.Path)
 		default:
 			x.whole = false

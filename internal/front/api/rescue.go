@@ -27,6 +27,8 @@ type Rescue struct {
 	Kept        int       `json:"kept"`
 	// Unlisted counts the files that have changed since.
 	Unlisted int `json:"unlisted,omitempty"`
+	// Short counts the files whose content the hubs should keep, and do not.
+	Short int `json:"short,omitempty"`
 	// Fetching counts the files that this device has yet to get from what the hubs have kept.
 	Fetching int `json:"fetching,omitempty"`
 	// Unkept counts the unsynced saves of which the hubs had only the names, and that have yet to come from a member.
@@ -74,8 +76,16 @@ func (s *Status) addInventory(in replica.InventoryStatus) {
 	if s.Rescue.Unkept = in.Unkept.Count; in.Unkept.Count > 0 {
 		s.Problems = append(s.Problems, Unkept(in.Unkept))
 	}
+	s.Rescue.Short = in.Short.Count + in.Metered
+	if in.Metered > 0 {
+		s.Problems = append(s.Problems, "A rescue would lack "+text.Count(in.Metered, "earlier file")+", which the hubs get once this device is on a network that is not metered.")
+	}
+	if in.Short.Count > 0 {
+		s.Problems = append(s.Problems, "The hubs have no room to keep "+in.Short.String()+" for a rescue, which would get an earlier version or none, unless another member is on. "+
+			"Add a device, or ask an admin for a larger `--standby-size` and `--depot-size`.")
+	}
 	if in.Refusal != nil {
-		s.Notes = append(s.Notes, "A rescue would lack this device's latest work: "+text.OfError(in.Refusal)+".")
+		s.Problems = append(s.Problems, "A rescue would lack this device's latest work: "+text.OfError(in.Refusal)+".")
 	}
 	switch {
 	case in.Recanted > 0:

@@ -104,6 +104,8 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = vanished
 	case known.Inventory.Unkept.Count > 0:
 		s.Verdict = "Not synced: the rescue has not brought the latest save of " + text.Count(known.Inventory.Unkept.Count, "file") + ". Switch on your other devices."
+	case known.Inventory.Unconfirmed > 0:
+		s.Verdict = "Not sure: " + text.Count(known.Inventory.Unconfirmed, "rescued file") + " had been synced, and no other device has been on since to confirm its copy. Switch one on."
 	case doubts != nil:
 		s.Verdict = "Not sure: " + doubts[0]
 	case known.Starved:

@@ -1,7 +1,7 @@
 package depot
 
-// Inventories have a room of their own, in which nothing is displaced. No receipt ends one, and
-// only time does: see inventory_end.go. journal/inventories.md has the reasons.
+// Inventories have a room of their own, in which nothing is displaced. No receipt ends one, and only
+// time does: see inventory_end.go. A member may only take back the parcels that it has marked as spare. journal/inventories.md has the reasons.
 
 import (
 	"slices"
@@ -13,7 +13,8 @@ import (
 
 // A series is one inventory.
 type series struct {
-	parcels []*entry
+	// spares has those of the parcels that yield.
+	parcels, spares []*entry
 	// last is the latest of them, and complete the earliest that is marked so, or nil.
 	first, last, complete *entry
 	// names has the parcels' own bytes, and weight counts each chunk as often as it is listed.
@@ -33,13 +34,34 @@ func (b *Book) stock(e *entry) {
 		b.series = slices.Insert(b.series, at, e.series)
 	}
 	s := e.series
-	s.parcels, s.names, s.weight = append(s.parcels, e), s.names+int64(e.place.Size), s.weight+e.weight()+chunkWeight*int64(len(e.chunks))
+	s.parcels, s.names, s.weight = append(s.parcels, e), s.names+int64(e.place.Size), s.weight+e.stockWeight()
+	if e.marks.Yields {
+		s.spares = append(s.spares, e)
+	}
 	if inOrder(e, s.last) > 0 {
 		s.last = e
 	}
 	if e.marks.Complete && (s.complete == nil || e.time < s.complete.time) {
 		s.complete = e
 	}
+}
+
+func (e *entry) stockWeight() int64 { return e.weight() + chunkWeight*int64(len(e.chunks)) }
+
+// withdrawSpare lets a parcel go, if it yields and one of some receipts is its depositor's word for that. It brings no names, and nothing builds on it.
+func (b *Book) withdrawSpare(e *entry, receipts []parcel.Receipt) {
+	s := e.series
+	withdraws := func(r parcel.Receipt) bool {
+		return r.Device == e.depositor && r.Verdict == parcel.Discarded && e.take(r)
+	}
+	if s == nil || !e.yields() || e.users > 0 || e == s.first || e.marks.Complete || !slices.ContainsFunc(receipts, withdraws) {
+		return
+	}
+	isIt := func(other *entry) bool { return other == e }
+	s.parcels, s.spares = slices.DeleteFunc(s.parcels, isIt), slices.DeleteFunc(s.spares, isIt)
+	s.last, s.names, s.weight = slices.MaxFunc(s.parcels, inOrder), s.names-int64(e.place.Size), s.weight-e.stockWeight()
+	e.series = nil
+	b.drop(e)
 }
 
 // inOrder is the same at each keeper.
@@ -107,7 +129,7 @@ func (b *Book) inventoryLimit(deposited bool) int64 {
 func (b *Book) roomForKept(bytes int64, u *upload) parcel.Code {
 	fits := func() bool {
 		used := b.inventories.sum(func(s standing) bool { return s.charged })
-		return used+bytes <= b.inventoryLimit(u.deposited) && b.ordinaryWeight() <= b.maxWeight()/2
+		return used+bytes <= b.inventoryLimit(u.deposited) && b.ordinaryWeight() <= b.maxWeight()+b.maxWeight()/8
 	}
 	if !fits() {
 		b.dropAbandoned(u, b.inventories)
@@ -129,11 +151,14 @@ func (b *Book) roomForInventory(e *entry, a *arrival) parcel.Code {
 	for _, s := range own {
 		names, weight = names+s.names, weight+s.weight
 	}
-	mostNames, mostWeight := max(b.quota/8, b.Inventories), b.maxWeight()
+	mostNames, mostWeight := max(b.quota/8, b.Inventories), 2*b.maxWeight()
 	if a.deposited {
-		mostNames, mostWeight = 2*mostNames+DefaultQuota, 2*mostWeight+weightFor(DefaultQuota)
+		mostNames, mostWeight = 2*mostNames+DefaultQuota, 2*mostWeight+2*weightFor(DefaultQuota)
 	} else if slices.ContainsFunc(a.Chunks, func(id content.ChunkID) bool { return !b.marks.has(id) }) {
-		mostWeight /= 2
+		mostWeight -= mostWeight / 8
+		if b.outweighs(a) {
+			return parcel.Full
+		}
 	}
 	var more int64
 	for _, id := range a.Chunks {
@@ -150,6 +175,23 @@ func (b *Book) roomForInventory(e *entry, a *arrival) parcel.Code {
 	return 0
 }
 
+// fewChunks is the most that a parcel may list, with its marks, and use the weight that is reserved for a few small files.
+const fewChunks = 32
+
+// outweighs reports whether a parcel's series has no weight left for its content. Each series has its own, so that a fresh one can list all that its predecessor does.
+func (b *Book) outweighs(a *arrival) bool {
+	weight, most := chunkWeight*int64(len(a.Chunks)), b.maxWeight()/2
+	if len(a.Chunks) <= fewChunks {
+		most += most / 8
+	}
+	for _, id := range a.Bases {
+		if base := b.parcels[id]; base != nil && base.series != nil {
+			weight += base.series.weight
+		}
+	}
+	return weight > most
+}
+
 // hasMostSeries reports whether a member may begin no other. Those that a fault or a new standby has ended count for little,
 // since only a later one lets them go.
 func (b *Book) hasMostSeries(own []*series) bool {
@@ -158,7 +200,8 @@ func (b *Book) hasMostSeries(own []*series) bool {
 }
 
 func (b *Book) isUsable(s *series) bool {
-	return !s.last.damaged && !slices.ContainsFunc(b.log.Serving(), func(d circle.Device) bool { return s.last.slipOf(d.ID) == nil })
+	return !s.last.damaged && !slices.ContainsFunc(s.spares, func(e *entry) bool { return e.damaged }) &&
+		!slices.ContainsFunc(b.log.Serving(), func(d circle.Device) bool { return s.last.slipOf(d.ID) == nil })
 }
 
 // wellLinked reports whether an inventory's parcel builds on its own series alone, and any other on no inventory.

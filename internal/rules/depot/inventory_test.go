@@ -112,6 +112,64 @@ func TestOnlyARescuedMachineIsGivenOthersInventories(t *testing.T) {
 	}
 }
 
+func TestOnlyItsAuthorWithdrawsOnlyASpare(t *testing.T) {
+	w := newStockroom(t)
+	laptop, other := w.Members[0], w.Members[1]
+	chunk := func() *parcel.Chunk { return parceltest.Chunks(1, 1000)[0] }
+	first := w.complete(laptop, chunk())
+	spare, builtOn := w.add(laptop, first, parcel.Marks{Yields: true}, chunk()), w.add(laptop, first, parcel.Marks{Yields: true}, chunk())
+	last := w.add(laptop, builtOn, parcel.Marks{}, chunk())
+	withdraw := func(by *parceltest.Member) {
+		for _, id := range []parcel.ID{last, builtOn, spare, first} {
+			w.call(w.m, by).release(id, parcel.Discarded)
+		}
+	}
+	withdraw(other)
+	w.after(0, first, spare, builtOn, last)
+	second := w.depot()
+	second.SetInventories(DefaultInventories)
+	second.CollectFrom(w.m, true)
+	before := w.m.book.InventoryBytes()
+	withdraw(laptop)
+	if freed := before - w.m.book.InventoryBytes(); freed < 1000 {
+		t.Errorf("it has freed %d bytes", freed)
+	}
+	w.m.CollectFrom(second, true)
+	second.CollectFrom(w.m, true)
+	w.holds(second, first, builtOn, last)
+	w.after(0, first, builtOn, last)
+}
+
+func TestAFreshSeriesListsAsManyFilesAsItsPredecessor(t *testing.T) {
+	w := newStockroom(t)
+	w.m.SetQuota(1 << 30)
+	laptop := w.Members[0]
+	var batches [][]*parcel.Chunk
+	for last, code := w.complete(laptop), parcel.Code(0); code == 0; {
+		batch := parceltest.Chunks(2000, 20)
+		id, refusal := w.try(laptop, last, parcel.Marks{}, batch...)
+		if code = refusal; code == 0 {
+			last, batches = id, append(batches, batch)
+		} else {
+			w.add(laptop, last, parcel.Marks{}, batch[0]) // A few files still fit.
+		}
+	}
+	last := w.complete(laptop)
+	for _, batch := range batches {
+		last = w.add(laptop, last, parcel.Marks{}, batch...)
+	}
+}
+
+func TestOrdinaryParcelsKeepNoInventoryOut(t *testing.T) {
+	w := newStockroom(t)
+	w.m.SetQuota(1 << 30)
+	laptop := w.Members[0]
+	for w.m.book.ordinaryWeight() < w.m.book.maxWeight()*5/8 {
+		w.call(w.m, laptop).save(parceltest.Chunks(2000, 20)...)
+	}
+	w.complete(laptop, parceltest.Chunks(10, 20)...)
+}
+
 func TestNoReceiptOrFloodEndsAnInventory(t *testing.T) {
 	w := newStockroom(t)
 	w.m.SetQuota(100_000)

@@ -62,7 +62,7 @@ func (t markTable) read(e *entry, list []content.ChunkID) (ids []content.ChunkID
 // liveMarks returns the marks that still count.
 func (e *entry) liveMarks() parcel.Marks {
 	if m := &e.marks; m.Inventory {
-		return parcel.Marks{Inventory: true, Complete: m.Complete, Fetching: m.Fetching, Alone: m.Alone}
+		return parcel.Marks{Inventory: true, Yields: m.Yields, Complete: m.Complete, Fetching: m.Fetching, Alone: m.Alone}
 	}
 	members := func(named []circle.DeviceID) (live []circle.DeviceID) {
 		for _, device := range named {

@@ -197,3 +197,14 @@ func TestACutGoesByTheAuthorsDateOnlyIfTheKeepersHasYetToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestABudgetCountsOnlyBytes(t *testing.T) {
+	items := make([]Item, 120_000)
+	for i := range items {
+		items[i] = Item{Dots: dots(uint32(i + 1)), Size: 40}
+	}
+	policy := Policy{Series: &Series{Quota: 10 << 30}, Alone: true}
+	if chosen := policy.Choose(items, func(Item) (Item, bool) { return Item{}, false }); len(chosen) != len(items) {
+		t.Errorf("it keeps %d of %d tiny files", len(chosen), len(items))
+	}
+}

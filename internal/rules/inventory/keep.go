@@ -14,8 +14,6 @@ const (
 	Recent  = 30 * 24 * time.Hour
 	MaxFile = 25_000_000
 
-	// maxFiles bounds those of one budget, since each takes room in a hub's memory.
-	maxFiles = 100_000
 	// A parcel of a long queue lists up to so many files and bytes.
 	batchFiles, batchBytes = 256, 4 << 20
 )
@@ -44,8 +42,14 @@ func (p Policy) IsBacklog(it Item) bool { return p.Parcels == 0 || it.Saved < p.
 // IsSmall reports whether so many bytes may use the room that is reserved for such.
 func (p Policy) IsSmall(bytes int64) bool { return bytes <= parcel.SmallKept(p.Quota) }
 
-// Cost returns what an item counts against a budget.
-func (p Policy) Cost(it Item) int64 { return max(it.Size, int64(it.Dots.Len())*(p.Quota/2/maxFiles)) }
+// IsSpare reports whether a parcel that brings so many new bytes is to give way once its content is replaced. The first half of the
+// quota never does, so that a thief cannot take it back, and nor do small files until it is Crowded.
+func (p Policy) IsSpare(bytes, room int64) bool {
+	return p.Complete && !p.Open && (!p.IsSmall(bytes) && room-bytes < p.Quota/2 || p.Crowded(room))
+}
+
+// Crowded reports whether so little room is left that all content should be spare, and so go apart from names.
+func (p Policy) Crowded(room int64) bool { return room < p.Quota/4 }
 
 // Choose returns the items to keep, the most valuable first. A series has half the quota for its backlog, and
 // as much for each later lot. Some backlog comes late, from a member that was away, and that always has a little.
@@ -64,12 +68,12 @@ func (p Policy) Choose(items []Item, instead func(Item) (Item, bool)) (chosen []
 			continue
 		}
 		budget := &budgets[btoi(p.IsBacklog(it))]
-		fits := p.Cost(it) <= *budget && (it.Size <= MaxFile || it.Pinned || it.Unit || p.Alone)
+		fits := it.Size <= *budget && (it.Size <= MaxFile || it.Pinned || it.Unit || p.Alone)
 		if !fits {
 			it, fits = instead(it)
 		}
-		if fits && p.Cost(it) <= *budget {
-			chosen, *budget = append(chosen, it), *budget-p.Cost(it)
+		if fits && it.Size <= *budget {
+			chosen, *budget = append(chosen, it), *budget-it.Size
 		}
 	}
 	return chosen

@@ -32,6 +32,8 @@ type Label struct {
 	End, Complete bool
 	// Fetching is as in parcel.Marks.
 	Fetching bool
+	// Spare, unless zero, is the room that the parcel has taken. It has only content, nothing builds on it, and its author may withdraw it.
+	Spare int64
 }
 
 func (l *Label) sets() []*causal.Set { return []*causal.Set{&l.Dots, &l.Bare, &l.Firm, &l.Kept} }
@@ -43,7 +45,11 @@ func (l *Label) Append(b []byte) []byte {
 	if l.Checkpoint != (causal.ID{}) {
 		b = append(b, l.Checkpoint[:]...)
 	}
-	return appendSets(b, l.sets())
+	b = appendSets(b, l.sets())
+	if l.Spare > 0 {
+		b = binary.AppendUvarint(b, uint64(l.Spare))
+	}
+	return b
 }
 
 // ParseLabel decodes a label, and keeps none of b. It passes over whatever follows the fields that it knows.
@@ -57,6 +63,9 @@ func ParseLabel(b []byte) (*Label, error) {
 		l.Checkpoint = readID[causal.ID](r)
 	}
 	readSets(r, l.sets())
+	if r.More() {
+		l.Spare = int64(r.UpTo(math.MaxInt64))
+	}
 	if !r.OK() || zeros != 0 || checkpoint && (l.Checkpoint == causal.ID{} || len(l.Dots) > 0) || l.Complete && !l.End {
 		return nil, fmt.Errorf("an inventory's label: %w", compact.ErrMalformed)
 	}

@@ -21,6 +21,9 @@ const (
 type Series struct {
 	// These are as the depot lists them, unless the device has added to it since.
 	parcel.Series
+	// Tip is the parcel that the next builds on, and Spares has those beside the line to it, the oldest first.
+	Tip    parcel.ID
+	Spares []Spare
 	// Begun and Ended are the times of its first parcel and of its last End.
 	Begun, Ended int64
 	// These are the sums of its labels. Open says that the last was no End.
@@ -30,13 +33,20 @@ type Series struct {
 	Complete, Fetching, Open  bool
 	// Additions counts those since it was complete that have brought names.
 	Additions uint64
-	// Abandoned says that the device cannot go on with it.
-	Abandoned bool
-	// Judged has the contents that have been kept or passed over, under Quota.
-	Judged causal.Set
-	Quota  int64
+	// Abandoned says that the device cannot go on with it, and Purged that its user wants some of it gone.
+	Abandoned, Purged bool
+	// Judged has the contents that have been kept or passed over, under Quota. Short has those that should have been kept, and found no room.
+	Judged, Short causal.Set
+	Quota         int64
 
 	listed bool // in this session
+}
+
+// A Spare is a parcel whose content gives way once it has been replaced or deleted.
+type Spare struct {
+	ID   parcel.ID
+	Kept causal.Set
+	Room int64
 }
 
 // Add is called when the depot holds the next parcel.
@@ -45,14 +55,21 @@ func (s *Series) Add(id parcel.ID, l *Label) {
 		s.First, s.Begun = id, l.Time
 	}
 	s.Last, s.Parcels = id, s.Parcels+1
+	s.Kept.AddAll(l.Kept)
+	s.Judged.AddAll(l.Kept)
+	s.Short.RemoveAll(l.Kept)
+	s.Bytes += l.Bytes
+	if l.Spare > 0 {
+		s.Spares = append(s.Spares, Spare{id, l.Kept, l.Spare})
+		return
+	}
+	s.Tip = id
 	if l.Checkpoint != (causal.ID{}) {
 		s.Checkpoints = append(s.Checkpoints, l.Checkpoint)
 	}
 	s.Headers.AddAll(l.Dots)
 	s.Firm.AddAll(l.Firm)
-	s.Kept.AddAll(l.Kept)
-	s.Judged.AddAll(l.Kept)
-	s.Bare, s.Bytes = s.Bare.Minus(l.Dots).Union(l.Bare), s.Bytes+l.Bytes
+	s.Bare = s.Bare.Minus(l.Dots).Union(l.Bare)
 	if l.End {
 		s.Ended = l.Time
 	}
@@ -60,6 +77,32 @@ func (s *Series) Add(id parcel.ID, l *Label) {
 		s.Additions++
 	}
 	s.Complete, s.Fetching, s.Open = s.Complete || l.Complete, l.Fetching, !l.End
+}
+
+// IsSpare reports whether a content is in one of the Spares, so that no other may rest on its chunks.
+func (s *Series) IsSpare(d causal.Dot) bool {
+	return slices.ContainsFunc(s.Spares, func(spare Spare) bool { return spare.Kept.Has(d) })
+}
+
+// GiveWay takes out the oldest Spares that keep nothing current, as few as free so many bytes, and returns them. It takes none unless that is enough.
+// The count of parcels stays, so the next session reads from the depot which of them have gone.
+func (s *Series) GiveWay(bytes int64, current causal.Set) (gone []Spare) {
+	var left []Spare
+	for _, spare := range s.Spares {
+		if bytes > 0 && len(spare.Kept.Intersect(current)) == 0 {
+			gone, bytes = append(gone, spare), bytes-spare.Room
+		} else {
+			left = append(left, spare)
+		}
+	}
+	if bytes > 0 {
+		return nil
+	}
+	s.Spares = left
+	for _, spare := range gone {
+		s.Kept.RemoveAll(spare.Kept)
+	}
+	return gone
 }
 
 // Outworn reports whether it is time to begin another.
@@ -126,6 +169,18 @@ func (m Memory) Kept() causal.Set {
 	return nil
 }
 
+// Outworn reports whether it is time to replace the one that a rescue would take. After a purge it is, unless several already wait to go.
+func (m Memory) Outworn(now time.Time) bool {
+	const most = 3
+	sound, _ := m.Current()
+	return sound != nil && (sound.Outworn(now) || sound.Purged && len(m) < most)
+}
+
+// HasKept reports whether any of them keeps all of some contents, whose chunks the depot then has.
+func (m Memory) HasKept(dots causal.Set) bool {
+	return slices.ContainsFunc(m, func(s *Series) bool { return s.Kept.Includes(dots) })
+}
+
 // Delay returns how long a change may wait to be added. It grows with the additions, which each take room in a hub's memory.
 func (m Memory) Delay(alone bool) time.Duration {
 	sound, _ := m.Current()
@@ -138,7 +193,7 @@ func (m Memory) Delay(alone bool) time.Duration {
 }
 
 func (s *Series) sets() []*causal.Set {
-	return []*causal.Set{&s.Headers, &s.Bare, &s.Firm, &s.Kept, &s.Judged}
+	return []*causal.Set{&s.Headers, &s.Bare, &s.Firm, &s.Kept, &s.Judged, &s.Short}
 }
 
 // Append encodes m.
@@ -148,7 +203,10 @@ func (m Memory) Append(b []byte) []byte {
 		for _, n := range [...]int64{s.Begun, s.Ended, s.Bytes, s.Quota} {
 			b = binary.AppendVarint(b, n)
 		}
-		b = compact.AppendFlags(b, s.Usable, s.Complete, s.Fetching, s.Open, s.Abandoned)
+		b = compact.AppendFlags(b, s.Usable, s.Complete, s.Fetching, s.Open, s.Abandoned, s.Purged)
+		b = compact.AppendList(appendID(b, s.Tip), s.Spares, func(b []byte, spare Spare) []byte {
+			return binary.AppendVarint(causal.AppendSet(appendID(b, spare.ID), spare.Kept), spare.Room)
+		})
 		return appendSets(compact.AppendList(b, s.Checkpoints, appendID), s.sets())
 	})
 }
@@ -160,7 +218,9 @@ func LoadMemory(b []byte) Memory {
 		s := new(Series)
 		s.First, s.Last, s.Parcels, s.Additions = readID[parcel.ID](r), readID[parcel.ID](r), r.Uvarint(), r.Uvarint()
 		s.Begun, s.Ended, s.Bytes, s.Quota = r.Varint(), r.Varint(), r.Varint(), r.Varint()
-		r.Flags(&s.Usable, &s.Complete, &s.Fetching, &s.Open, &s.Abandoned)
+		r.Flags(&s.Usable, &s.Complete, &s.Fetching, &s.Open, &s.Abandoned, &s.Purged)
+		s.Tip = readID[parcel.ID](r)
+		s.Spares = compact.ReadList(r, func(r *compact.Reader) Spare { return Spare{readID[parcel.ID](r), causal.ReadSet(r), r.Varint()} })
 		s.Checkpoints = compact.ReadList(r, readID[causal.ID])
 		readSets(r, s.sets())
 		return s

@@ -85,18 +85,25 @@ func (stock Stock) Recall(headers causal.Set) (m Memory) {
 		for n < len(rest) && rest[n].First == rest[0].First {
 			n++
 		}
-		var path Stock
 		_, read := bases[rest[n-1]]
-		for p := rest[n-1]; read && p != nil; p = bases[p] {
-			path = append(path, p)
+		var s Series
+		if read {
+			s = rest[:n].line(bases).Sum()
 		}
-		slices.Reverse(path)
-		s := path.Sum()
 		s.Series = parcel.Series{First: rest[0].First, Last: rest[n-1].ID, Parcels: uint64(n)}
 		s.Abandoned = !read || !s.Complete && !headers.Includes(s.Headers)
 		m, rest = append(m, &s), rest[n:]
 	}
 	return m
+}
+
+// line returns the parts of one series that lead to its last, with the spares beside them.
+func (stock Stock) line(bases map[*Part]*Part) Stock {
+	on, last := map[*Part]bool{}, stock[len(stock)-1]
+	for p := last; p != nil; p = bases[p] {
+		on[p] = true
+	}
+	return slices.DeleteFunc(slices.Clone(stock), func(p *Part) bool { return !on[p] && (!on[bases[p]] || p.Label.Spare == 0) })
 }
 
 // Taken is what a store remembers of the inventories that it has taken. No replay could work it out.

@@ -25,11 +25,14 @@ type Inventories struct {
 func SmallKept(quota int64) int64 { return min(quota/64, 1<<20) }
 
 // Takes reports whether there is room for a parcel that brings so many new bytes.
-func (in *Inventories) Takes(bytes int64) bool {
+func (in *Inventories) Takes(bytes int64) bool { return in.Lacks(bytes) <= 0 }
+
+// Lacks returns how much more room such a parcel needs.
+func (in *Inventories) Lacks(bytes int64) int64 {
 	if bytes > SmallKept(in.Quota) {
 		bytes += in.Quota / 8
 	}
-	return bytes <= in.Room
+	return bytes - in.Room
 }
 
 // A Series is one inventory.

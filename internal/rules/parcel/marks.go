@@ -21,7 +21,7 @@ type Marks struct {
 	// KeptFor names members that have asked for it. While one waits, it gives way to no other copy.
 	KeptFor []circle.DeviceID
 
-	// Inventory makes it a part of one, for which none of those count. A Listing has only the first of these.
+	// Inventory makes it a part of one, for which only Yields counts: its depositor may withdraw it. A Listing has only the first of these.
 	Inventory bool
 	// Complete says that the series now has all the names. Fetching says that the depositor still needs
 	// content from others' inventories, and Alone that it is the circle's only member.
