@@ -21,6 +21,9 @@ import (
 // ErrLeftIncomplete says that TakeLeft has taken all that it can until another device supplies more.
 var ErrLeftIncomplete = errors.New("that device's whole changes were taken, but others need something that neither the depot nor this device has")
 
+// ErrLeftDamaged comes with ErrLeftIncomplete if the depot lists some of that work, and misses its bytes.
+var ErrLeftDamaged = errors.New("the hub's disk or bucket misses some of that work, and may get it back")
+
 // ErrLeftCarries says that DiscardLeft would drop a member's changes, which that member has called deposited.
 var ErrLeftCarries = errors.New("switch that member on first, remove it too if it is lost, or recover them all")
 
@@ -98,6 +101,9 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 	} else if err == nil {
 		uncopied := x.copyHeldUp(ctx)
 		r.mu.Do(func() { err = x.verdict() })
+		if errors.Is(err, ErrLeftIncomplete) && r.LeftIsDamaged(id) {
+			err = fmt.Errorf("%w: %w", err, ErrLeftDamaged)
+		}
 		if uncopied != nil {
 			err = errors.Join(err, fmt.Errorf("copy the saves that wait: %w", uncopied))
 		}

@@ -264,3 +264,21 @@ func TestRecoveryEndsThoughAVersionHasComeAsABareHeader(t *testing.T) {
 		}
 	})
 }
+
+func TestRecoverySaysWhenTheDepotMissesTheWork(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop")
+	laptop, desktop, data := n[0], n[1], random(50_000)
+	w.visit(laptop, func() { laptop.put("thesis", data) })
+	w.remove(desktop, laptop)
+	sound := w.depot.Copy(2)
+	w.depot.Lose(func([]byte) bool { return true })
+	w.dial(desktop)
+	w.run(time.Second)
+	if err := desktop.recover(laptop); !errors.Is(err, ErrLeftDamaged) {
+		t.Fatal(err)
+	}
+	w.depot.CollectFrom(sound, true)
+	w.run(time.Second)
+	must.Get(0, desktop.recover(laptop))
+	desktop.wantFile("thesis", data)
+}

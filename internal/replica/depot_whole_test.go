@@ -169,3 +169,16 @@ func TestAWaitFailsOnceAFileHasFilledTheDepotWithParts(t *testing.T) {
 		t.Errorf("it failed with %d bytes in the depot", used)
 	}
 }
+
+func TestASaveByRenamingSendsItsRestOnce(t *testing.T) {
+	w, laptop, desktop, edited := editApart(t)
+	var save *Receipt
+	l := w.visit(laptop, func() {
+		laptop.putLike("f", "temp", edited)
+		save = laptop.move("temp", "f")
+	})
+	if laptop.wantLevel(save, Deposited, true); l.up > len(edited)*5/4 {
+		t.Errorf("it cost %d bytes", l.up)
+	}
+	w.wantEditWithoutItsBase(laptop, desktop, edited)
+}

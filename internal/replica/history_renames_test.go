@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -67,8 +68,10 @@ func TestADepositedRenameKeepsItsContent(t *testing.T) {
 					desktop.mu.Do(func() { desktop.collector.Demand() })
 					w.run(time.Minute)
 					w.visit(desktop, func() {
-						if !desktop.Log().Live(laptop.self) {
-							must.Get(0, desktop.recover(laptop))
+						if desktop.Log().Live(laptop.self) {
+							return
+						} else if err := desktop.recover(laptop); err != nil {
+							t.Fatal(err)
 						}
 					})
 					desktop.wantFile("g", data)
@@ -145,4 +148,26 @@ func TestAKilledDeviceKeepsWhatItHadJustShared(t *testing.T) {
 	desktop.purgeBy((*Replica).Purge)
 	w.visit(desktop)
 	desktop.wantFile("g", data)
+}
+
+// The laptop's side is its one change, and the files that both sides began with.
+func TestADepositedChangeToAUnitOutlastsTheHistoryOfItsState(t *testing.T) {
+	w, n := townWithRepository(t, "laptop", "desktop", "server")
+	laptop, desktop, common, ours := n[0], n[1], random(20_000), random(20_000)
+	w.together(laptop, desktop, func() { desktop.put(".git/common", common) })
+	w.loseOnceDeposited(laptop, w.dial(laptop), laptop.put(".git/ours", ours))
+	desktop.reboot(func() { desktop.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	w.together(desktop, n[2], func() { desktop.put(".git/common", random(20_000)) })
+	w.run(time.Hour)
+	desktop.purgeBy((*Replica).Purge)
+	w.inherit(desktop, laptop)
+	w.together(desktop, n[2], func() { w.run(2 * lossDelay) })
+	w.shift(desktop)
+	for side := range desktop.sides() {
+		if data, _ := desktop.read(side + "/ours"); slices.Equal(data, ours) {
+			desktop.wantFile(side+"/common", common)
+			return
+		}
+	}
+	t.Fatalf("the side is not among %v", slices.Collect(maps.Keys(desktop.sides())))
 }

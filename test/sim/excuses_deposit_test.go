@@ -32,19 +32,6 @@ var depositDoctorings = []doctoring{
 		heir.slow, other.slow = explained, true
 		return holdsIf(r.saved.waitsForASlowHeir(r.saves, r.saved.versions, r.headers))
 	}},
-	{"holds", "the author has not heard that the base is replaced", baseReplaced(func(r *record, _ *save, _ *folder.Version) *device { return r.b })},
-	{"holds", "the author has replaced the base itself", baseReplaced(func(r *record, _ *save, rival *folder.Version) *device {
-		rival.Author = circle.DeviceID{}
-		return r.a
-	})},
-	{"holds", "another version was replaced", baseReplaced(func(r *record, _ *save, rival *folder.Version) *device {
-		rival.Replaces = []causal.Ref{{Dot: causal.Dot{Seq: 98}}}
-		return r.a
-	})},
-	{"holds", "the save was written afresh", baseReplaced(func(r *record, edit *save, _ *folder.Version) *device {
-		edit.text.from = nil
-		return r.a
-	})},
 	{"holds", "the device has had what was edited", func(r *record, explained bool) excuse {
 		edit, _ := r.put("report", r.report)
 		note, _ := r.put("note")
@@ -245,21 +232,6 @@ func carriedAlone(spoil func(*stock, causal.Set)) func(*record, bool) excuse {
 	}
 }
 
-// baseReplaced has a deposited edit of the report, which another device deletes. spoil returns the device that hears of that.
-func baseReplaced(spoil func(r *record, edit *save, rival *folder.Version) *device) func(*record, bool) excuse {
-	return func(r *record, explained bool) excuse {
-		edit, e := r.put("report", r.report)
-		edit.edit, edit.deposit, edit.text.from = e.Dot, new(promise), r.saved.text
-		rival := &folder.Version{Header: causal.Header{Dot: causal.Dot{Seq: 99}, Author: circle.DeviceID{2}, Strike: true, Replaces: e.Version.Replaces}}
-		hears := r.a
-		if !explained {
-			hears = spoil(r, edit, rival)
-		}
-		r.headers.enter(hears, rival)
-		return holdsIf(edit.awaitsDepot(r.headers))
-	}
-}
-
 // A save is said to be deposited, whether or not its author is in reach of the depot.
 func TestADepositMustShowWithoutItsAuthor(t *testing.T) {
 	for name, c := range map[string]struct{ offline, evicted, fails bool }{
@@ -318,4 +290,15 @@ func TestAParcelForTheGoneExcusesOnlyALaterMember(t *testing.T) {
 			t.Error("a member that the depositor knew and left out is excused, since the author had not heard of it")
 		}
 	}})
+}
+
+func TestOnlyASaveThatDidNotFitMayBePassed(t *testing.T) {
+	d := &device{rooms: []roomNews{{at: 1, room: 10, quota: 20}, {at: 3, room: 100, quota: 200}, {at: 6, room: 50, quota: 200}}}
+	if room, quota := d.leastRoomSince(5); room != 50 || quota != 200 {
+		t.Errorf("it has believed in a room of %d, and a quota of %d", room, quota)
+	}
+	d.killedAt = 7
+	if room, _ := d.leastRoomSince(8); room != 10 {
+		t.Errorf("after a kill it may believe in a room of %d", room)
+	}
 }

@@ -44,6 +44,8 @@ type device struct {
 	lostAt, joinedAt, killedAt, removedAt int
 	belongings                            []belonging
 	stolen                                *theft
+	// rooms has what each listing of a depot has told it.
+	rooms []roomNews
 	// damagedAt is that clock when content was last erased or damaged on its disk.
 	damagedAt int
 	// failedRecoveries counts those in a row of each device's work, which its owner remembers across restarts.

@@ -60,6 +60,11 @@ func TestPartsOfAFileThatWasSavedOverKeepOutNoOthers(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-spare", First: 8510002696, Seeds: 1})
 }
 
+// A save follows a version that two others have replaced, of which only the second has reached a member.
+func TestASaveIsDepositedBehindAVersionThatItsSecondSuccessorHasRetired(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-late", First: 26328002664, Seeds: 1})
+}
+
 func TestNoBaseIsSentForAnEditThatIsOnlyHistory(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-three", First: 8510003127, Seeds: 1})
 	sweep(t, Sweep{Scene: "tight-late", First: 8510003163, Seeds: 1})

@@ -179,6 +179,9 @@ func (v *visit) serveOn(l lane.Lane) {
 				return
 			}
 			v.traceFrame("<", l, f)
+			if page, ok := f.(*parcel.Listing); ok && page.Rooms != nil {
+				v.rooms = append(v.rooms, roomNews{w.ledger.clock, page.Rooms.Sealed, page.Quota})
+			}
 			v.received(v.session.Receive(l, bytes))
 			if d, ok := f.(*parcel.Delivery); ok && len(d.Data) > 0 && !v.liedTo {
 				note := w.depots.hoard.notes[d.ID]

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -33,16 +34,22 @@ type Legacy struct {
 	Discarded int `json:"discarded"`
 	// HubNotAsked says that some of the circle's hubs could not be asked, and may hold more.
 	HubNotAsked bool `json:"hub_not_asked,omitempty"`
+	// Damaged says that the depot misses the bytes of some changes, and may get them back.
+	Damaged bool `json:"damaged,omitempty"`
 
 	before time.Time
 }
 
 // Caveat says in sentences what the list may lack, or is empty.
 func (l Legacy) Caveat() string {
-	if !l.HubNotAsked {
-		return ""
+	var caveats []string
+	if l.HubNotAsked {
+		caveats = append(caveats, "Some of the circle's hubs could not be asked, so whether they hold more is unknown. If they do, `lockbox status` will say so once they are back.")
 	}
-	return "Some of the circle's hubs could not be asked, so whether they hold more is unknown. If they do, `lockbox status` will say so once they are back."
+	if l.Damaged {
+		caveats = append(caveats, "The hub's disk or bucket misses some of these changes, and may get them back. Ask its admin before you discard them.")
+	}
+	return strings.Join(caveats, " ")
 }
 
 // A LeftChange is one change of a Legacy.
@@ -124,6 +131,7 @@ func (s *writer) legacy(r *http.Request) (l Legacy, err error) {
 	}
 	l.Device, l.Changes = describeDevice(author), []LeftChange{}
 	l.Device.Label, l.HubNotAsked = core.Log().Label(author.ID), short || core.Depot().Short
+	l.Damaged = core.LeftIsDamaged(author.ID)
 	for _, c := range all {
 		if l.before.IsZero() || c.Time.Before(l.before) {
 			l.Changes = append(l.Changes, describeLeft(c))

@@ -75,6 +75,7 @@ var causes = []struct {
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errRelisted, http.StatusPreconditionFailed, "changed", ""},
+	{replica.ErrLeftDamaged, http.StatusConflict, CodeIncomplete, "tell the hub's admin, discard nothing meanwhile, and run this again once that is repaired"},
 	{replica.ErrLeftIncomplete, http.StatusConflict, CodeIncomplete, "switch the other members on, recover any other removed device, and run this again; if none has it, `--discard` drops the rest"},
 	{replica.ErrLeftCarries, http.StatusConflict, CodeIncomplete, ""},
 	{replica.ErrDepotBehind, http.StatusServiceUnavailable, "no-depot", "try again, and if a hub stays down, have an admin start it or take it off the list"},

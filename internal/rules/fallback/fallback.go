@@ -122,6 +122,15 @@ func (e *Keeper) AbsentEdits(v *folder.Version, matters func(*folder.Version) bo
 	})
 }
 
+// gaveBytes reports whether a past version gave its file its bytes. A move that has outlived a deletion did, and an edit then replaces it.
+func (e *Keeper) gaveBytes(v *folder.Version) bool {
+	if v.Role != folder.Move || e.dots.Has(v.Dot) {
+		return v.Role != folder.Touch
+	}
+	next := e.Tree.Get(v.ReplacedBy())
+	return next != nil && next.Kind == folder.File && next.Role == folder.Edit && next.File == v.File
+}
+
 // StandIns returns those of a file's past versions that are whole, and stand in best for some
 // of its edits.
 func (e *Keeper) StandIns(edits []*folder.Version, among ...causal.Dot) (dots []causal.Dot) {
@@ -129,8 +138,12 @@ func (e *Keeper) StandIns(edits []*folder.Version, among ...causal.Dot) (dots []
 		return nil
 	}
 	whole := slices.DeleteFunc(slices.Collect(e.Tree.Each(causal.SetOf(among...))), func(v *folder.Version) bool {
-		return v.Kind != folder.File || v.Role != folder.Edit || !v.Content.Stored() || !e.Has(v)
+		return v.Kind != folder.File || !e.gaveBytes(v) || !v.Content.Stored() || !e.Has(v)
 	})
+	isMove := func(v *folder.Version) bool { return v.Role == folder.Move }
+	if edited := slices.DeleteFunc(slices.Clone(whole), isMove); len(edited) > 0 { // A move can be held without its bytes.
+		whole = edited
+	}
 	for _, v := range e.Tree.StandIns(edits, whole) {
 		if v != nil && !slices.Contains(dots, v.Dot) {
 			dots = append(dots, v.Dot)

@@ -1,0 +1,11 @@
+# `recover` advised discarding work that the hub would get back
+
+**Found by** a model testing 0.4.0.
+
+**Symptom.** While the hubs' store showed empty, `recover` said that the work needed something which was nowhere, and advised `--discard`. That dropped a file which the store's return would have brought.
+
+**Cause.** A parcel that the depot lists as damaged got the same verdict as a base that is lost.
+
+**Fix.** The list and the failure both say that the hub misses the bytes, and advise against a discard. A discard that the user still asks for works, since nothing else frees a parcel that is lost for good.
+
+**Test.** `TestRecoverySaysWhenTheDepotMissesTheWork`.
