@@ -85,3 +85,10 @@ At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first
 |---|---|---|---|
 | `mount-shows-a-parts-size-so-rsync-keeps-the-part` | Its set-up needs a part under the file's own name on another device. That is now [beside it](unfinished-files.md). | `TestAFileThatStaysOpenIsBesideItsNameElsewhere` | no |
 | `TestPartIsNotGivenOnceALaterStateIsKnown`, `TestDeletingAPartDeletesTheStateThatIsListed`, `TestLaterStateDoesNotOvertakeWhatItFollows`, `TestLaterStateIsFoundAmongManyThatWait`, `TestPartIsNotGivenWhileAMemberMayHaveARemovedDevicesRest`, `TestPartIsGivenOnceEveryMemberHasDeniedTheRest` | That readers get a later header in place of a part. Only a log has parts under its name now. | The same, and `TestNoOtherProgramPublishesAFileThatIsBeingWritten` | no |
+
+## With whole deposits
+
+| Retired | What it expected, and why that is now wrong | Replaced by | Read |
+|---|---|---|---|
+| `safe-on-a-difference-whose-base-is-gone` | Its set-up needs an edit of a file larger than the quota to be called deposited. That is now [never so](whole-deposits.md). | `TestADifferenceIsDepositedOnlyWithItsRest`: the same story, which wants the edit not deposited at any turn, and whole once the quota has grown | |
+| `tagging-photos-deposits-them-again` | That 15 tagged photos of 3 MB are called deposited for under 9 MB. The depot must now have all of their bytes. | `TestASaveByRenamingDepositsItsChangedChunks`, which wants only the difference above the bound, and `TestASaveByRenamingSendsItsRestOnce`, which wants the file once below it | |

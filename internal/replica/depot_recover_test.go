@@ -274,6 +274,9 @@ func TestRecoverySaysWhenTheDepotMissesTheWork(t *testing.T) {
 	w.depot.Lose(func([]byte) bool { return true })
 	w.dial(desktop)
 	w.run(time.Second)
+	if s := desktop.Status(); len(s.Left) != 1 || !s.Depot.Failing {
+		t.Errorf("it has left %v, and the depot is %+v", s.Left, s.Depot)
+	}
 	if err := desktop.recover(laptop); !errors.Is(err, ErrLeftDamaged) {
 		t.Fatal(err)
 	}

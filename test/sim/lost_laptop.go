@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -50,6 +51,7 @@ func playLostLaptop(s stage) {
 func (l *loser) share() {
 	l.quota = choose(l.rota, depot.DefaultQuota, depot.DefaultQuota, 8<<20)
 	l.climate.gap, l.climate.large = 300*time.Millisecond, false
+	l.climate.checkpointAfter = cmp.Or(l.climate.checkpointAfter, 1000) // A purge brings one, so sessions must be ready for that.
 	l.climate.retention = choose(l.rota, folder.Retention{Age: time.Minute}, folder.Retention{Bytes: 1})
 	l.depots.keepers = l.depots.keepers[:1]
 	l.useOnly(l.depots.keepers[0])

@@ -62,6 +62,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 	if n := known.Depot.Lacking; n > 0 {
 		s.Notes = append(s.Notes, NotHereYet(n))
 	}
+	if known.Depot.Failing {
+		s.Notes = append(s.Notes, "The depot cannot give all that it holds just now, so this device may lack some of the others' changes. If that lasts, tell the hub's admin.")
+	}
 	if known.Forgone > 0 {
 		s.Notes = append(s.Notes, "Lost with this device's earlier store: "+text.Count(known.Forgone, "change")+".")
 	}
