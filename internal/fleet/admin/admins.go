@@ -139,7 +139,7 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 			}
 		}
 		return nil
-	})
+	}, removal{})
 	if errors.Is(err, ErrUnpublished) {
 		return fmt.Errorf("%w. Run this again then, or what that admin grants at a hub which has yet to hear may stand", err)
 	} else if err != nil {

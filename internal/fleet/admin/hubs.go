@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"slices"
 	"strconv"
@@ -19,7 +20,6 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
-	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -102,19 +102,22 @@ func (op *Operator) ChangeHubs(ctx context.Context, remove, add []string) error 
 }
 
 // change publishes a list, and has the shares follow their keepers.
-func (op *Operator) change(ctx context.Context, edit func(*draft) error, leaving ...string) error {
+func (op *Operator) change(ctx context.Context, edit func(*draft) error, r removal) error {
 	// Before, for a hub that has come up since the last change, and after, for this one.
 	before := op.locking.moveShares(ctx, nil)
 	defer op.locking.moveShares(ctx, before)
 	op.pool.passOnMemory(ctx)
-	for began := time.Now(); ; {
-		err := op.pool.publish(ctx, edit, leaving...)
+	for began, fewest := time.Now(), math.MaxInt; ; {
+		err := op.pool.publish(ctx, edit, r)
+		if left, ok := errors.AsType[lastCopies](err); ok && left.circles < fewest { // A large hub takes long, and is getting on.
+			began, fewest = time.Now(), left.circles
+		}
 		mayPass := errors.Is(err, errPassing) && time.Since(began) <= settleWait || errors.Is(err, errAway) && time.Since(began) <= awayWait
 		if mayPass && pace.Sleep(ctx, redialPause) {
 			continue
 		}
 		if err != nil && !errors.Is(err, ErrUnpublished) { // They stay.
-			op.pool.drain(context.WithoutCancel(ctx), leaving, false)
+			op.pool.undrain(context.WithoutCancel(ctx), r)
 		}
 		return err
 	}
@@ -153,7 +156,7 @@ func (op *Operator) Relist(ctx context.Context, c HubChange) error {
 			return keepsShares(d, op.self.register.Changes(), c.Without)
 		}
 		return nil
-	}, c.leaving()...)
+	}, removal{c.leaving(), c.Without})
 }
 
 // Unreached reports whether a hub did not answer when it was removed.
@@ -162,14 +165,28 @@ func (op *Operator) Unreached(hub org.Key) bool { return op.self.register.Unreac
 // A standing is what a running hub says before the list is changed.
 type standing struct {
 	*wire.Health
-	steady     bool
-	lastCopies int                    // circles whose parcels are in no other depot
-	met        map[org.Key]share.Time // as in wire.Memory
-	holders    [][]org.Key            // as in wire.Holders, if the hub is to leave
+	steady bool
+	memory *wire.Memory
+	// The rest is known only of a hub that is to leave.
+	lastCopies int         // circles whose parcels may be in no other depot
+	holders    [][]org.Key // as in wire.Holders
 }
 
 // errPassing is worth waiting out: a new keeper is ready before the old one has learnt that it is.
 var errPassing = errors.New("has yet to pass some circles' work to another keeper")
+
+// lastCopies is errPassing for a depot.
+type lastCopies struct {
+	addr    string
+	circles int
+}
+
+func (e lastCopies) Error() string {
+	return fmt.Sprintf("the depot of %s %v, or misses part of it (circles to go: %d): start the other hubs, mend its disk or bucket, "+
+		"or wait, and try again. To give that work up, stop it first", e.addr, errPassing, e.circles)
+}
+
+func (lastCopies) Unwrap() error { return errPassing }
 
 // keepsLogs refuses a list that drops a hub which may have some circle's last copy. Hubs
 // take nothing from one that is unlisted, so what it alone holds would go with it. Every circle
@@ -195,7 +212,7 @@ func keepsLogs(last, next *org.HubList, running []reply[standing]) error {
 		case r.value.strands(last, next):
 			return fmt.Errorf("%s %w: connect it to the hubs that stay or, to give those circles up, stop it first", r.addr, errPassing)
 		case r.value.lastCopies > 0:
-			return fmt.Errorf("the depot of %s %w: wait and try again or, to give that up, stop it first", r.addr, errPassing)
+			return lastCopies{r.addr, r.value.lastCopies}
 		}
 	}
 	return nil
@@ -217,7 +234,7 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 			caller, absence := l.get(ctx)
 			if absence != nil {
 				unreached = errors.Join(unreached, absence)
-			} else if failure := op.pool.stockWhileWell(ctx, l, caller); failure != nil && (caller.Ended() || errors.Is(failure, errUnwell)) {
+			} else if failure := whileWell(ctx, l, caller, func(ctx context.Context) error { return op.pool.stock(ctx, l, caller) }); failure != nil && (caller.Ended() || errors.Is(failure, errUnwell)) {
 				unreached = errors.Join(unreached, failure)
 			} else if failure != nil && !errors.Is(failure, ErrOnlyLedger) {
 				err = errors.Join(err, failure)
@@ -253,8 +270,8 @@ func (op *Operator) Refill(ctx context.Context) (hubs int, err error) {
 
 var errUnwell = errors.New("cannot store anything")
 
-// stockWhileWell is stock, which may rightly take long, but ends once the hub says that its disk hangs.
-func (p *hubPool) stockWhileWell(ctx context.Context, l *hubLink, hub *wire.Caller) error {
+// whileWell makes calls that may rightly take long, and ends them once the hub says that its disk hangs.
+func whileWell(ctx context.Context, l *hubLink, hub *wire.Caller, calls func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	var probing sync.WaitGroup
 	defer probing.Wait()
@@ -266,7 +283,8 @@ func (p *hubPool) stockWhileWell(ctx context.Context, l *hubLink, hub *wire.Call
 			}
 		}
 	})
-	if err := p.stock(ctx, l, hub); err != nil {
+	err := calls(ctx)
+	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
 	return nil

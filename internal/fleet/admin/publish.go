@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -31,24 +30,22 @@ func (h *hubLists) askStanding(ctx context.Context, hub *wire.Caller) (*standing
 	err := errors.Join(h.syncNotices(ctx, hub), h.offer(ctx, hub, h.Hubs()))
 	_, unsteady := wire.Call[wire.Done](ctx, hub, &wire.Steady{})
 	health, probeErr := wire.Call[wire.Health](ctx, hub, &wire.Probe{})
-	left, leftErr := wire.Call[wire.Left](ctx, hub, &wire.ListLeft{})
 	memory, memoryErr := askMemory(ctx, hub)
-	if err = errors.Join(err, probeErr, leftErr, memoryErr); err != nil {
+	if err = errors.Join(err, probeErr, memoryErr); err != nil {
 		return nil, err
 	}
-	return &standing{Health: health, steady: unsteady == nil, lastCopies: left.LastCopies, met: cmp.Or(memory, &wire.Memory{}).Met}, nil
+	return &standing{Health: health, steady: unsteady == nil, memory: memory}, nil
 }
 
-// publish signs the next hub list, and gives it to the hubs of the last one. The edit drops the addresses in leaving.
-func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, leaving ...string) error {
+// publish signs the next hub list, and gives it to the hubs of the last one. The edit drops the hubs that the removal names.
+func (p *hubPool) publish(ctx context.Context, edit func(*draft) error, r removal) error {
 	if _, err := p.self.rootKeys(); err != nil {
 		return err
 	}
 	// A home restored from a backup learns here of what it missed. The hubs may
 	// all be down, which is one reason to change them; then amend follows later.
-	drained := p.drain(ctx, leaving, true)
-	reached, _ := each(ctx, p, everyHub, p.lists.askStanding)
-	if err := errors.Join(undrained(reached, leaving, drained), askHolders(ctx, reached, leaving), p.refuseHung(ctx, leaving)); err != nil {
+	reached, err := p.standings(ctx, r)
+	if err != nil {
 		return err
 	}
 	next, err := p.lists.relist(func(d *draft) error {

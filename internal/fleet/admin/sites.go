@@ -31,7 +31,7 @@ func (op *Operator) SetSite(ctx context.Context, addr, site string) error {
 			d.Hubs[i].Site = site
 		}
 		return err
-	})
+	}, removal{})
 }
 
 // awaitSteady returns once all hubs but one at most have their whole shares under the newest list.

@@ -38,7 +38,7 @@ type account struct {
 	setBack    atomic.Bool   // it has lost or refused something in this run
 	collecting atomic.Bool   // from another keeper, in bulk
 	unpassed   atomic.Int64  // bytes of members' chunks since the other keepers were last offered any
-	namedBy    sync.Map      // the keepers that held something of it when they were first asked
+	namedBy    sync.Map      // the hubs that held something of it when they were asked
 	shown      sync.Map      // for each keeper, the mark of rules.ServeKeeper
 
 	mu       sync.Mutex

@@ -93,7 +93,7 @@ func (in *inbox) take(ctx context.Context, o *parcel.Offer) (level bool, _ books
 	if level && err == nil {
 		a.exhausted(!listing.Partial, in.caller)
 	}
-	return level && err == nil, ticket
+	return level && err == nil && !d.draining(), ticket
 }
 
 // finish queues the answer to a circle's first offer, and returns its next, if any.

@@ -20,25 +20,57 @@ func (a *account) doubt() {
 	a.reckon(others)
 }
 
-// exhausted notes that some keepers have nothing more. The book is whole once that is so of one
-// that is whole itself, or of all. One can be done without if it had nothing earlier in this run.
-func (a *account) exhausted(whole bool, keepers ...org.Key) {
-	if len(keepers) > 0 && a.cutOff.Swap(false) {
-		defer a.eachTalk((*talk).wake)
-	} else if a.whole.Load() && !a.short.Load() {
+// exhausted notes that some hubs have nothing more. The book is whole once that is so of a keeper that is whole itself, or of
+// all keepers and all that have been keepers. One keeper can be done without if it had nothing earlier in this run.
+func (a *account) exhausted(whole bool, hubs ...org.Key) {
+	if a.whole.Load() && !a.short.Load() && !a.cutOff.Load() {
 		return
 	}
 	others, _ := a.depot.hub.Keepers(a.id)
+	for _, hub := range hubs {
+		if !slices.Contains(others, hub) { // It has had no deposit since it was a keeper.
+			a.namedBy.Delete(hub)
+			whole = false
+		} else if a.cutOff.Swap(false) {
+			defer a.eachTalk((*talk).wake)
+		}
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	defer a.reckon(others, keepers...)
-	given := func(k org.Key) bool { return slices.Contains(a.sources, k) || slices.Contains(keepers, k) }
+	defer a.reckon(others, hubs...)
+	given := func(k org.Key) bool { return slices.Contains(a.sources, k) || slices.Contains(hubs, k) }
 	rest := slices.DeleteFunc(slices.Clone(others), given)
 	a.sources = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool { return !given(k) })
-	if whole || len(rest) == 0 || len(rest) == 1 && len(a.sources) > 0 && a.hadAllOf(rest[0]) {
+	all := len(rest) == 0 || len(rest) == 1 && len(a.sources) > 0 && a.hadAllOf(rest[0])
+	if whole || all && len(a.depot.hub.Untold(others)) == 0 && len(a.formers(others)) == 0 {
 		a.whole.Store(true)
 		a.eachTalk((*talk).wake)
 	}
+}
+
+// formers returns the listed hubs that are none of some keepers, have named the circle, and have yet to give all.
+func (a *account) formers(keepers []org.Key) (hubs []org.Key) {
+	for key := range a.namedBy.Range {
+		if hub := key.(org.Key); !slices.Contains(keepers, hub) && a.depot.hub.Lists(hub) {
+			hubs = append(hubs, hub)
+		}
+	}
+	return hubs
+}
+
+// Reconsider says that another hub has named its circles, which the listings that are being served may have waited for.
+func (d *Depot) Reconsider() {
+	for _, a := range d.accounts() {
+		if !a.whole.Load() && a.served() {
+			a.exhausted(false)
+		}
+	}
+}
+
+func (a *account) served() bool {
+	a.talking.Lock()
+	defer a.talking.Unlock()
+	return len(a.talks) > 0
 }
 
 // hadAllOf reports whether a keeper has said what it holds, and did not name this circle.
@@ -53,6 +85,9 @@ func (a *account) hadAllOf(hub org.Key) bool {
 // reckon works out whether the listing is short: some keeper is silent or has given nothing since it was, and none
 // in reach keeps the listing partial. The caller holds the lock, and names any keepers that have just given all.
 func (a *account) reckon(others []org.Key, given ...org.Key) {
+	if !a.whole.Load() {
+		others = slices.Concat(others, a.formers(others), a.depot.hub.Untold(others))
+	}
 	a.missed = slices.DeleteFunc(slices.Clone(others), func(k org.Key) bool {
 		return !a.depot.isSilent(k) && (!slices.Contains(a.missed, k) || slices.Contains(given, k))
 	})
@@ -81,8 +116,8 @@ func (d *Depot) Miss(silent map[org.Key]bool) {
 		a.mu.Lock()
 		a.reckon(others)
 		a.mu.Unlock()
-		served := false
-		if a.eachTalk(func(t *talk) { t.wake(); served = true }); served && a.behind() {
+		a.eachTalk((*talk).wake)
+		if a.served() && a.behind() {
 			d.passer.refill(a)
 		}
 	}

@@ -113,6 +113,12 @@ func (d *Depot) Meet(hub org.Key) {
 func (d *Depot) Regroup() {
 	for _, a := range d.accounts() {
 		_, keeps := d.hub.Keepers(a.id)
+		if !keeps && a.whole.Load() { // It misses deposits from now on, and may be made a keeper again.
+			a.mu.Lock()
+			a.doubt()
+			a.refilled.Store(false)
+			a.mu.Unlock()
+		}
 		a.eachTalk(func(t *talk) {
 			if t.wake(); !keeps && !t.withKeeper() {
 				t.pipe.Close()
@@ -172,14 +178,23 @@ func (p *passer) catchUp(ctx context.Context, a *account) {
 func (d *Depot) hasLost(hub org.Key) bool { return d.hub.HasTold(hub) && !d.hub.Reaches(hub) }
 
 func (p *passer) orderAll(kind routeKey, a *account, delay time.Duration, ordered func(*route, *errand)) {
-	others, _ := p.depot.hub.Keepers(a.id)
+	hubs := a.partners(kind)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for _, kind.hub = range others {
+	for _, kind.hub = range hubs {
 		if r, e := p.order(kind, a, delay); ordered != nil {
 			ordered(r, e)
 		}
 	}
+}
+
+// partners returns the hubs with which a kind of visit is made: the other keepers, and for a pull any former ones that are awaited.
+func (a *account) partners(kind routeKey) []org.Key {
+	others, _ := a.depot.hub.Keepers(a.id)
+	if kind.pull && !a.whole.Load() {
+		return append(others, a.formers(others)...)
+	}
+	return others
 }
 
 // order makes sure of a visit that starts after now. The caller holds the lock.

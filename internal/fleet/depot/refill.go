@@ -1,6 +1,6 @@
 package depot
 
-// A hub that starts cannot tell from its own disk what it should hold. So it asks each of the others once.
+// A hub that starts cannot tell from its own disk what it should hold. So it asks each of the others, and again under each new list.
 
 import (
 	"context"
@@ -34,7 +34,7 @@ type refill struct {
 func (d *Depot) HeldFor(hub org.Key) *wire.Laden {
 	held := &wire.Laden{Off: d.options.Off}
 	for _, a := range d.accounts() {
-		if others, _ := d.hub.Keepers(a.id); !held.Off && a.laden.Load() && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
+		if others, _ := d.hub.Keepers(a.id); !held.Off && (a.laden.Load() || a.damaged.Load()) && slices.Contains(others, hub) && d.hub.Log(a.id).Len() > 0 {
 			held.Circles.Add(a.id)
 		}
 	}

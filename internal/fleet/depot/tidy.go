@@ -73,7 +73,7 @@ func (t *tidier) sweep(ctx context.Context) error {
 	if err := t.books.Flush(ctx); err != nil {
 		return err
 	}
-	return t.packs.Sweep(ctx)
+	return t.packs.Sweep(ctx, t.hub.IsListed())
 }
 
 // round goes through every book, one at a time.

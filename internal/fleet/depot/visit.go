@@ -29,6 +29,8 @@ func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, liste
 			d.Refuse(pipe, code)
 		case v.Pull:
 			code, err = d.account(v.Circle).show(ctx, pipe, caller)
+		case d.draining(): // The caller may be leaving too, and must not count this copy.
+			code, err = decline(pipe, parcel.Full)
 		default:
 			code, err = d.account(v.Circle).collect(ctx, pipe, caller, v.Bulk)
 		}
@@ -36,6 +38,11 @@ func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, liste
 			return
 		}
 	}
+}
+
+// decline ends a visit in which this keeper was to collect, before it has begun.
+func decline(pipe line, code parcel.Code) (parcel.Code, error) {
+	return code, pipe.Send(new(parcel.Codec).Append(nil, &parcel.Done{Code: code}))
 }
 
 // spoilt reports whether a visit has ended so that its pipe can carry no other.
@@ -97,7 +104,7 @@ func (a *account) levelWith(keeper org.Key) *rules.Level {
 func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk bool) (parcel.Code, error) {
 	if bulk { // Two at once would fetch the same chunks.
 		if a.collecting.Swap(true) {
-			return parcel.Missing, pipe.Send(new(parcel.Codec).Append(nil, &parcel.Done{Code: parcel.Missing}))
+			return decline(pipe, parcel.Missing)
 		}
 		defer a.collecting.Store(false)
 	}

@@ -62,8 +62,8 @@ func (p *passer) noteDepot(r *route, err error) {
 // visit fails only if the other hub cannot be reached.
 func (w *worker) visit(a *account) (code parcel.Code, err error) {
 	d := w.depot
-	others, keeps := d.hub.Keepers(a.id)
-	if !slices.Contains(others, w.route.hub) || w.route.pull && !keeps {
+	_, keeps := d.hub.Keepers(a.id)
+	if !slices.Contains(a.partners(w.route.routeKey), w.route.hub) || w.route.pull && !keeps {
 		return 0, nil
 	}
 	if w.pipe == nil {

@@ -31,7 +31,7 @@ func ownerEvicts(o *hubtest.Org, d, lost *hubtest.Device) {
 func TestAHungDiskKeepsNoEvictionFromAHubsDevices(t *testing.T) {
 	for name, change := range map[string]func(context.Context, *hubtest.Org, *hubtest.Hub) error{
 		"the hub is removed": func(ctx context.Context, o *hubtest.Org, h *hubtest.Hub) error {
-			return o.Admin.Operator.ChangeHubs(ctx, []string{h.Addr}, nil)
+			return o.Admin.Operator.Relist(ctx, admin.HubChange{Remove: []string{h.Addr}, Without: []string{h.Addr}})
 		},
 		"an admin is revoked": func(ctx context.Context, o *hubtest.Org, _ *hubtest.Hub) error {
 			return o.Admin.Colleagues.Revoke(ctx, "sam")

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"lockbox/internal/base/pace"
@@ -57,6 +58,31 @@ func (h depotHost) HasTold(key org.Key) bool {
 	l := ro.link(key)
 	return l != nil && l.depotAsked.Load() == ro
 }
+
+// Untold leaves out silent hubs, unless those that were listed before all of today's keepers could have been all the keepers.
+func (h depotHost) Untold(others []org.Key) (untold []org.Key) {
+	ro, older := h.peers.roster.Load(), true
+	var silent []org.Hub
+	for i, l := range ro.links {
+		switch {
+		case l == nil || slices.Contains(others, l.hub.Key):
+			older = false
+		case l.depotHeard.Load() == ro:
+		case l.heard():
+			untold = append(untold, l.hub.Key)
+		case older:
+			silent = append(silent, ro.list.Hubs[i])
+		}
+	}
+	if keepers.CouldKeep(ro.list, silent) {
+		untold = append(untold, keysOf(silent)...)
+	}
+	return untold
+}
+
+func (h depotHost) Lists(key org.Key) bool { return h.peers.roster.Load().link(key) != nil }
+
+func (h depotHost) IsListed() bool { return h.unlisted() == nil }
 
 func (h depotHost) Quota(log *circle.Log) int64 {
 	if h.personal != nil {

@@ -147,6 +147,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Memory{
 			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
 			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: true, Uninformed: !d.memory.Informed(),
+			Hears: d.peers.inReach(),
 		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)

@@ -84,6 +84,16 @@ func (p *peers) holders(ctx context.Context) *wire.Holders {
 	return &wire.Holders{Groups: slices.Collect(maps.Values(groups))}
 }
 
+// inReach returns the other hubs that answer now.
+func (p *peers) inReach() (hubs []org.Key) {
+	for l := range p.roster.Load().others {
+		if l.answers() && l.heard() {
+			hubs = append(hubs, l.hub.Key)
+		}
+	}
+	return hubs
+}
+
 // offerAll returns the hubs that have each circle in full.
 func offerAll(ctx context.Context, ro *roster, offers map[*peerLink][]*dossier.Dossier) map[circle.ID][]org.Key {
 	var mu sync.Mutex

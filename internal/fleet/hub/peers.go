@@ -65,6 +65,7 @@ type peerLink struct {
 	relied      atomic.Pointer[reliance]
 	pledge      *pledge
 	depotAsked  atomic.Pointer[roster] // under which its depot said what it holds
+	depotHeard  atomic.Pointer[roster] // likewise, though its depot may be off
 
 	// The peers' lock guards these.
 	failed    bool    // its last connection or attempt did

@@ -81,17 +81,23 @@ func (p *peers) pullShare(ctx context.Context, l *peerLink, peer *wire.Caller, r
 	return whole, p.askDepot(ctx, l, peer, ro)
 }
 
-// askDepot tells the depot, once in a run, what it is to expect from another hub.
+// askDepot tells the depot, once under each list, what it is to expect from another hub.
 func (p *peers) askDepot(ctx context.Context, l *peerLink, peer *wire.Caller, ro *roster) error {
-	if l.depotAsked.Load() != nil {
+	last := l.depotAsked.Load()
+	if last == ro {
 		return nil
 	}
 	laden, err := wire.Call[wire.Laden](ctx, peer, &wire.Laden{})
 	if err != nil {
 		return err
 	} else if !laden.Off {
-		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load())
+		p.depot.Expect(l.hub.Key, laden.Circles, p.ready.Load() || last != nil)
 		l.depotAsked.Store(ro)
+	}
+	l.depotHeard.Store(ro)
+	p.depot.Reconsider()
+	if last != nil {
+		return nil
 	}
 	if since, ok := p.noteLogs(l, ro, laden.Logs); ok && p.store.wal.Wait(ctx) == nil {
 		_ = p.memory.ExtendLogs(since) // The next Save reports a failure.

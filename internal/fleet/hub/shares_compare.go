@@ -128,7 +128,10 @@ func (s *shares) compare(c *wire.Conn, m *wire.ComparePieces) (*wire.Testimonies
 	}
 	own := &wire.Testimonies{}
 	for _, home := range m.Homes {
-		e, _ := s.shown(home, c) // A failing disk counts as a lost piece.
+		e, err := s.shown(home, c)
+		if err != nil { // To say that it has none would have a hub that is refilling give the share up. The sweep reports it.
+			return nil, errDisk
+		}
 		own.Held = append(own.Held, testimony(e))
 	}
 	if own.Digest() == m.Digest {

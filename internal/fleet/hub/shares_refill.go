@@ -50,7 +50,7 @@ func (s *shares) pieceless() []share.Home {
 		}
 		delete(homes, home)
 		reads.Go(func() error {
-			if e, err := s.get(home); err == nil && lacks(e, 0) { // The sweep reports a failing disk.
+			if e, err := s.get(home); err != nil || lacks(e, 0) { // The sweep reports a failing disk.
 				mu.Lock()
 				defer mu.Unlock()
 				bare = append(bare, home)
@@ -68,8 +68,9 @@ type holding struct {
 	sound, absent, silent int              // A silent one is connected.
 }
 
-// holdings asks the other keepers about some homes, and leaves out those of which none may have a piece.
-func (s *shares) holdings(ctx context.Context, homes []share.Home) map[share.Home]holding {
+// holdings asks the other keepers about some homes, and leaves out those of which none is known to have a piece.
+// It reports whether enough of them were connected to be sure of that.
+func (s *shares) holdings(ctx context.Context, homes []share.Home) (_ map[share.Home]holding, sure bool) {
 	ro, shared := s.peers.roster.Load(), map[*peerLink][]share.Home{}
 	for _, home := range homes {
 		if kept := keepers.Of(ro.list, home.Circle); len(ro.linksTo(kept)) < len(kept) {
@@ -85,21 +86,21 @@ func (s *shares) holdings(ctx context.Context, homes []share.Home) map[share.Hom
 		calls.Go(func() {
 			peer := l.out.Load()
 			absent := peer == nil || peer.Overdue()
-			var told []wire.Testimony
+			var told map[share.Home]wire.Testimony
 			if !absent {
 				told = testimonies(ctx, peer, homes)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for i, home := range homes {
+			for _, home := range homes {
 				h := found[home]
-				switch {
+				switch word, answered := told[home]; {
 				case absent:
 					h.absent++
-				case i >= len(told):
+				case !answered:
 					h.silent++
-				case told[i].Sound:
-					h.sound, h.generation = h.sound+1, max(h.generation, told[i].Generation)
+				case word.Sound:
+					h.sound, h.generation = h.sound+1, max(h.generation, word.Generation)
 				}
 				found[home] = h
 			}
@@ -107,32 +108,48 @@ func (s *shares) holdings(ctx context.Context, homes []share.Home) map[share.Hom
 	}
 	calls.Wait()
 	guarded := s.register.Policy().NeedsHub()
+	sure = true
 	maps.DeleteFunc(found, func(home share.Home, h holding) bool {
-		return h.sound == 0 && (h.silent == 0 || !guarded && !s.isStandby(home))
+		likely := guarded || s.isStandby(home)
+		sure = sure && !(likely && h.absent >= share.Needed(ro.list))
+		return h.sound == 0 && (h.silent == 0 || !likely)
 	})
-	return found
+	return found, sure
 }
 
-// testimonies returns another hub's word on some homes, as far as it answers.
-func testimonies(ctx context.Context, peer *wire.Caller, homes []share.Home) (told []wire.Testimony) {
-	for batch := range slices.Chunk(homes, wire.MaxCompared) {
+// testimonies returns another hub's word on some homes, as far as it answers. One that cannot read a piece
+// refuses its whole batch, so that is asked again by halves.
+func testimonies(ctx context.Context, peer *wire.Caller, homes []share.Home) map[share.Home]wire.Testimony {
+	told := map[share.Home]wire.Testimony{}
+	for todo := slices.Collect(slices.Chunk(homes, wire.MaxCompared)); len(todo) > 0; todo = todo[1:] {
+		batch := todo[0]
 		ctx, cancel := context.WithTimeout(ctx, wire.Silence)
 		theirs, err := wire.Call[wire.Testimonies](ctx, peer, &wire.ComparePieces{Homes: batch})
-		if cancel(); err != nil || len(theirs.Held) != len(batch) {
-			break
+		cancel()
+		switch {
+		case wire.Refused(err, errDisk.Code):
+			if half := len(batch) / 2; half > 0 {
+				todo = append(todo, batch[:half], batch[half:])
+			}
+		case err != nil || len(theirs.Held) != len(batch):
+			return told
+		default:
+			for i, home := range batch {
+				told[home] = theirs.Held[i]
+			}
 		}
-		told = append(told, theirs.Held...)
 	}
 	return told
 }
 
 // refill makes the pieces of some homes, and returns those that it lacks and may yet get.
-// A share of which too few pieces are left is the root key's to restore.
-func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.Home) {
+// A share of which too few pieces are left is the root key's to restore. sure is that of holdings.
+func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.Home, sure bool) {
+	holdings, sure := s.holdings(ctx, homes)
 	var mu sync.Mutex
 	var mends errgroup.Group
 	mends.SetLimit(homesAtOnce)
-	for home, h := range s.holdings(ctx, homes) {
+	for home, h := range holdings {
 		if h.sound+h.absent+h.silent < share.Needed(s.list.get()) {
 			continue
 		}
@@ -149,14 +166,15 @@ func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.H
 		})
 	}
 	_ = mends.Wait()
-	s.owed.Store(int64(len(owed)))
-	return owed
+	return owed, sure
 }
 
 // refillAll is refill for every home that lacks its piece. Only a hub that has its whole share of the logs knows which those are.
 func (s *shares) refillAll(ctx context.Context) (owed []share.Home) {
 	whole := s.peers.whole.Load()
-	if owed = s.refill(ctx, s.pieceless()); whole && !s.memory.Filled() && s.store.wal.Wait(ctx) == nil {
+	owed, sure := s.refill(ctx, s.pieceless())
+	s.owed.Store(int64(len(owed)))
+	if whole && sure && !s.memory.Filled() && s.store.wal.Wait(ctx) == nil {
 		s.memory.Fill()
 	}
 	return owed
@@ -170,7 +188,11 @@ func (s *shares) keepRefilling(ctx context.Context, owed []share.Home, reached i
 		case pulled != reached || !s.memory.Filled() && s.peers.whole.Load():
 			owed, reached, pause = s.refillAll(ctx), pulled, recheckPause
 		case len(owed) > 0:
-			owed, pause = s.refill(ctx, owed), min(2*pause, 4*time.Second)
+			if left, sure := s.refill(ctx, owed); sure {
+				owed = left
+			}
+			s.owed.Store(int64(len(owed)))
+			pause = min(2*pause, 4*time.Second)
 		case pulled == others && s.memory.Filled():
 			return
 		}

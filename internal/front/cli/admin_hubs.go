@@ -88,11 +88,12 @@ func (c *hubsAddCmd) Run(ctx context.Context, e *env) error {
 }
 
 type hubsRemoveCmd struct {
-	Addr []string `arg:"" help:"The hub's address, as listed."`
+	Addr    []string `arg:"" help:"The hub's address, as listed."`
+	Without []string `placeholder:"ADDR" help:"Go on without the word of a listed hub, and give up what only it has."`
 }
 
 func (c *hubsRemoveCmd) Run(ctx context.Context, e *env) error {
-	return changeHubs(ctx, e, admin.HubChange{Remove: c.Addr})
+	return changeHubs(ctx, e, admin.HubChange{Remove: c.Addr, Without: c.Without})
 }
 
 type hubsReplaceCmd struct {

@@ -6,6 +6,7 @@
 package packs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,7 +23,7 @@ import (
 
 const (
 	dir = "packs"
-	// strayTime is how long a pack stays in the blob store though no book has been seen to use it.
+	// strayTime is how long a pack stays in the blob store after it was first listed, though no book has been seen to use it.
 	// The hub may have been started with the wrong home.
 	strayTime = 24 * time.Hour
 	// maxReserve, or a tenth of the disk if that is less, is left for the rest of the hub.
@@ -37,8 +38,7 @@ type Packs struct {
 	Sealed chan struct{}
 
 	fsys        disk.FS
-	home, store blob.Store // the second may be nil
-	began       time.Time
+	home, store blob.Store  // the second may be nil
 	refused     atomic.Bool // the last upload failed
 
 	closing sync.RWMutex
@@ -46,6 +46,9 @@ type Packs struct {
 	all     map[uint64]*pack
 	// uploading counts the packs that are on their way to the store, and uploaded those that have arrived.
 	uploading, uploaded int
+	listed              time.Time // when the store first was, in this run
+	// shared says that a pack has appeared there since which this hub has not written. So a stray one may be another hub's.
+	shared bool
 }
 
 type pack struct {
@@ -75,7 +78,7 @@ func list(ctx context.Context, store blob.Store) (map[uint64]int64, error) {
 
 // Open does not touch the store, which may be nil.
 func Open(ctx context.Context, fsys disk.FS, store blob.Store) (*Packs, error) {
-	p := &Packs{Sealed: make(chan struct{}, 1), fsys: fsys, home: blob.Dir(fsys, dir), store: store, began: time.Now(), all: map[uint64]*pack{}}
+	p := &Packs{Sealed: make(chan struct{}, 1), fsys: fsys, home: blob.Dir(fsys, dir), store: store, all: map[uint64]*pack{}}
 	if err := errors.Join(fsys.Mkdir(dir), fsys.SyncDir(".")); err != nil {
 		return nil, err
 	}
@@ -168,8 +171,16 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 		return nil, err
 	}
 	for id, size := range away {
-		p.update(id, func(k *pack) { k.stray, k.size = k.stray || !before[id] && k.size == 0, size })
+		p.update(id, func(k *pack) {
+			if !before[id] && k.size == 0 {
+				k.stray, p.shared = true, p.shared || !p.listed.IsZero()
+			}
+			k.size = size
+		})
 	}
+	p.mu.Lock()
+	p.listed = cmp.Or(p.listed, time.Now())
+	p.mu.Unlock()
 	return p.pick(func(id uint64, k *pack) bool {
 		k.lost = sealed[id] && home[id]+away[id] == 0
 		return k.lost && k.live > 0
@@ -178,10 +189,11 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 
 // Sweep deletes the packs that were unused at the last call too, by when no reader
 // is left. All books must have been counted, and all their changes before this call be durable.
-func (p *Packs) Sweep(ctx context.Context) (err error) {
+// Those that no book has named in this run go only with strays, since a hub that replaces this one has the same part of the store.
+func (p *Packs) Sweep(ctx context.Context, strays bool) (err error) {
 	dead := p.pick(func(_ uint64, k *pack) bool {
 		was := k.dead
-		k.dead = k.live == 0 && k.file == nil && !k.moving && (!k.stray || time.Since(p.began) > strayTime)
+		k.dead = k.live == 0 && k.file == nil && !k.moving && (!k.stray || strays && !p.shared && time.Since(p.listed) > strayTime)
 		return was && k.dead
 	})
 	for id := range dead { // The home first, which a store that fails must not hold up.

@@ -62,6 +62,10 @@ type Memory struct {
 	Intents bool
 	// Uninformed says that the hub takes nothing new from an admin, until it hears which are revoked.
 	Uninformed bool
+	// Hears has the other hubs that answer it now.
+	Hears []org.Key
+	// StoreFailure says why its depot's directory or bucket fails, if it does.
+	StoreFailure string
 }
 
 // MarshalCBOR leaves out an empty Met.
