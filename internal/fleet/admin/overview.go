@@ -37,7 +37,7 @@ type CircleRef struct {
 type HubHealth struct {
 	Addr    string `json:"addr"`
 	Site    string `json:"site,omitempty"`
-	State   string `json:"state"` // ready, refilling, down, or refused if it turns this admin away
+	State   string `json:"state"` // ready, refilling, failing if its depot's store does, down, or refused if it turns this admin away
 	Error   string `json:"error,omitempty"`
 	Devices int    `json:"devices"`
 	Circles int    `json:"circles"`
@@ -72,7 +72,8 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 	h, err := r.value, r.err
 	switch {
 	case err == nil && !h.Ready:
-		return HubHealth{Addr: l.hub.Addr, State: "refilling", Error: awaitedBy(ctx, r.caller), Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
+		state, why := whyUnready(ctx, r.caller)
+		return HubHealth{Addr: l.hub.Addr, State: state, Error: why, Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
 	case wire.Refused(err, wire.Denied):
 		return HubHealth{Addr: l.hub.Addr, State: "refused", Error: err.Error()}
 	case err != nil:
@@ -81,12 +82,16 @@ func (l *hubLink) health(ctx context.Context) HubHealth {
 	return HubHealth{Addr: l.hub.Addr, State: "ready", Devices: h.Devices, Circles: h.Circles, Peers: h.Peers}
 }
 
-// awaitedBy says what an admin must do for a hub that is not ready, if anything.
-func awaitedBy(ctx context.Context, hub *wire.Caller) string {
-	if memory, err := askMemory(ctx, hub); err != nil || !memory.Uninformed {
-		return ""
+// whyUnready returns the state of a hub that is not ready, and what an admin must do for it, if anything.
+func whyUnready(ctx context.Context, hub *wire.Caller) (state, why string) {
+	switch memory, err := askMemory(ctx, hub); {
+	case err != nil:
+	case memory.StoreFailure != "":
+		return "failing", memory.StoreFailure
+	case memory.Uninformed:
+		why = "it takes no new eviction until it hears from another hub, or from `lockbox admin refill` in the root key's home, which admins are revoked"
 	}
-	return "it takes no new eviction until it hears from another hub, or from `lockbox admin refill` in the root key's home, which admins are revoked"
+	return "refilling", why
 }
 
 // Overview describes the fleet, as far as the hubs that answer know it.
@@ -105,7 +110,7 @@ func (fl *Fleet) Glance(ctx context.Context, newest int) (*Overview, error) {
 
 func (fl *Fleet) overview(ctx context.Context, newest int) (*Overview, error) {
 	o := &Overview{Hubs: fl.Health(ctx), Open: []Eviction{}, Requests: []Request{}, Disagreeing: []CircleRef{}, Alone: []CircleRef{}}
-	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State == "ready" || h.State == "refilling" }) {
+	if !slices.ContainsFunc(o.Hubs, func(h HubHealth) bool { return h.State != "down" && h.State != "refused" }) {
 		o.Partial, o.Uncounted = absent[wire.Done](fl.lists.Hubs(), nil), ErrNoHub
 		if i := slices.IndexFunc(o.Hubs, func(h HubHealth) bool { return h.State == "refused" }); i >= 0 {
 			o.Uncounted = fmt.Errorf("%w this admin (%s)", ErrNoHub, o.Hubs[i].Error)

@@ -39,6 +39,7 @@ type account struct {
 	collecting atomic.Bool   // from another keeper, in bulk
 	unpassed   atomic.Int64  // bytes of members' chunks since the other keepers were last offered any
 	namedBy    sync.Map      // the hubs that held something of it when they were asked
+	wanting    sync.Map      // the keepers that did not give all that they listed, at the last visit
 	shown      sync.Map      // for each keeper, the mark of rules.ServeKeeper
 
 	mu       sync.Mutex
@@ -199,7 +200,7 @@ func (a *account) forget(ctx context.Context, passed func(seq uint64) bool) erro
 		return err
 	}
 	places := slices.Collect(a.book.Places)
-	if slices.ContainsFunc(places, func(p rules.Place) bool { return p.Missed }) { // No keeper has taken those.
+	if a.book.Damaged() { // No keeper has taken what is missed.
 		return nil
 	}
 	a.book, a.levels = nil, nil

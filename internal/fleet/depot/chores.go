@@ -75,3 +75,13 @@ func (d *Depot) upload(ctx context.Context) error {
 		}
 	}
 }
+
+// keepRechecking finds out when a store that has failed is back, until ctx ends.
+func (d *Depot) keepRechecking(ctx context.Context) {
+	for d.options.Store != nil && pace.Sleep(ctx, failurePause) {
+		d.packs.Recheck(ctx)
+	}
+}
+
+// StoreFailure says why the directory or bucket fails, or returns nil.
+func (d *Depot) StoreFailure() error { return d.packs.Failure() }

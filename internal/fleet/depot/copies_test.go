@@ -91,8 +91,8 @@ func TestAHubIsNotHealthyUntilItsDepotHasRefilled(t *testing.T) {
 		s := w.save(second, large)
 		w.restart(second, func() { second.Depot.Store = store })
 		store.shut.Store(true)
-		if w.restart(first, first.Empty); w.healthy(first) || !w.healthy(second) {
-			t.Fatalf("healthy: the hub without the parcel %v, the one with it %v", w.healthy(first), w.healthy(second))
+		if w.restart(first, first.Empty); w.healthy(first) || w.healthy(second) {
+			t.Fatalf("healthy: the hub without the parcel %v, the one that cannot read it %v", w.healthy(first), w.healthy(second))
 		}
 		second.Stop()
 		if w.Pass(time.Minute); w.healthy(first) {

@@ -75,10 +75,10 @@ func (t *talk) put(data []byte) rules.Place {
 
 func (d *Depot) putUrgent(data []byte) rules.Place { return d.put(data, false) }
 
-// room leaves the books what they need to record that all has been collected, and to take in the journal.
-func (d *Depot) room(bulk bool) bool {
-	return d.packs.Room(d.owed.Load()+d.gathered.Load()+d.books.Unfiled(), bulk)
-}
+// spokenFor is what the books need to record that all has been collected and to take in the journal, and what is about to be written.
+func (d *Depot) spokenFor() int64 { return d.owed.Load() + d.gathered.Load() + d.books.Unfiled() }
+
+func (d *Depot) room(bulk bool) bool { return d.packs.Room(d.spokenFor(), bulk) }
 
 func (d *Depot) takes(bulk bool) bool { return d.room(bulk) && !d.books.Stuck() }
 

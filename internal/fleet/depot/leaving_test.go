@@ -84,7 +84,7 @@ func TestADistantHubIsNotTakenForStopped(t *testing.T) {
 	run(t, 3, func(t *testing.T, w *world) {
 		far, key := w.Hubs[0], w.Admin.Hubs().Hubs[0].Key
 		for _, host := range []string{"admin", "hub2", "hub3"} {
-			w.Distance(far.Host, host, 500*time.Millisecond)
+			w.Distance(far.Host, host, 1200*time.Millisecond)
 		}
 		w.Pass(10 * time.Second)
 		s := w.save(far, 4*large)

@@ -4,8 +4,10 @@ package depot
 // meanwhile, and their pack stays, so no answer of a disk or a bucket can destroy what that still has.
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -16,8 +18,10 @@ import (
 	rules "lockbox/internal/rules/depot"
 )
 
+var errUnread = errors.New("read a pack")
+
 // fill reads the frames' bytes, and tells the book of those that are missing or are back.
-// It does not ask for the packs that are absent, and adds to those.
+// It does not ask for the packs that are absent, and adds to those. After an errUnread, the other frames are filled.
 func (a *account) fill(ctx context.Context, outs []rules.Output, r *packs.Reader, s *scratch, absent map[uint64]bool) error {
 	reads := make([]packs.Read, len(outs))
 	var due []*packs.Read
@@ -32,6 +36,7 @@ func (a *account) fill(ctx context.Context, outs []rules.Output, r *packs.Reader
 	}
 	r.Read(ctx, a.depot.packs, due)
 	changed, gone := map[rules.Place]bool{}, map[uint64]bool{}
+	var failure error
 	for i, read := range reads {
 		switch {
 		case read.Place == rules.Place{}:
@@ -40,18 +45,19 @@ func (a *account) fill(ctx context.Context, outs []rules.Output, r *packs.Reader
 		case errors.Is(read.Err, blob.ErrLost):
 			absent[read.Place.Pack], gone[read.Place.Pack] = true, true
 		case !errors.Is(read.Err, packs.ErrDamaged):
-			return read.Err
+			failure = fmt.Errorf("%w: %w", errUnread, read.Err)
+			continue
 		}
 		if read.Place.Missed != (read.Err != nil) {
 			changed[read.Place] = true
 		}
 	}
 	if len(changed) == 0 {
-		return nil
+		return failure
 	} else if len(gone) > 0 {
 		a.depot.losses.Store(true)
 	}
-	return a.mark(func(p rules.Place) bool { return gone[p.Pack] || p.Missed != changed[p] })
+	return cmp.Or(a.mark(func(p rules.Place) bool { return gone[p.Pack] || p.Missed != changed[p] }), failure)
 }
 
 // mark tells the book which bytes are missing, and asks the other keepers for them.

@@ -98,11 +98,16 @@ func (p *passer) paused(hub org.Key) bool {
 	return r != nil && r.pause > 0
 }
 
-// encodeOffer returns nil unless all of the frames' bytes are in the home, and sound. A visit can wait for a store, and reports damage.
+// encodeOffer leaves out the chunks that are not in the home, which the keepers are likely to have. It returns nil if
+// any other bytes cannot be read there. A visit can wait for a store, and reports damage.
 func (d *Depot) encodeOffer(o *parcel.Offer, outs []rules.Output, s *scratch) []byte {
 	if len(outs) == 0 {
 		return nil
 	}
+	outs = slices.DeleteFunc(slices.Clone(outs), func(out rules.Output) bool {
+		_, chunk := out.Frame.(*parcel.Chunk)
+		return chunk && out.Place != rules.Place{} && !d.packs.AtHome(out.Place)
+	})
 	s.data = s.data[:0]
 	for i, out := range outs {
 		if data := s.take(int(out.Place.Size)); len(data) > 0 && (d.packs.ReadHome(out.Place, data) != nil || !outs[i].Fill(data)) {

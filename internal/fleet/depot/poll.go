@@ -88,3 +88,14 @@ func (a *account) eachPoll(f func(*poll)) {
 		}
 	})
 }
+
+// fallsShortAgain reports whether a second visit in a row has found that a keeper cannot give all that it lists, as when its
+// store fails. After one, a parcel may only have gone meanwhile.
+func (a *account) fallsShortAgain(keeper org.Key, code parcel.Code) bool {
+	if code != parcel.Missing {
+		a.wanting.Delete(keeper)
+		return false
+	}
+	_, again := a.wanting.Swap(keeper, true)
+	return again
+}

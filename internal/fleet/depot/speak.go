@@ -45,6 +45,10 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		if err == nil {
 			err = t.account.fill(ctx, outs, &t.reader, s, map[uint64]bool{})
 		}
+		if errors.Is(err, errUnread) && t.withKeeper() && ctx.Err() == nil { // It gets what is in the home, and asks for the rest again later.
+			t.account.depot.complain("pass parcels on", err)
+			t.reader.HomeOnly, err = true, nil
+		}
 		if err != nil {
 			outs = []rules.Output{{Frame: &parcel.Refusal{Code: t.fail(ctx, err)}}}
 		}

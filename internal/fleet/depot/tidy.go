@@ -43,7 +43,7 @@ func (t *tidier) tidy(ctx context.Context) error {
 		return err
 	}
 	err := errors.Join(t.sweep(ctx), t.lookAgain(ctx))
-	_, waste := t.packs.Sparse()
+	_, waste := t.packs.Sparse(t.spokenFor())
 	cause := t.losses.Load() || tight || cramped || waste > t.packs.Usage().Live/4
 	if since := time.Since(t.lastRound); since >= roundEvery || cause && since >= 4*t.took {
 		began := time.Now()
@@ -83,7 +83,7 @@ func (t *tidier) round(ctx context.Context, tight bool) error {
 	defer cancel()
 	unlisted, err := t.packs.Audit(listing)
 	absent := map[uint64]bool{}
-	sparse, _ := t.packs.Sparse()
+	sparse, _ := t.packs.Sparse(t.spokenFor())
 	for _, a := range t.accounts() {
 		if ctx.Err() != nil {
 			break
@@ -168,6 +168,8 @@ func (d *Depot) copyPlaces(ctx context.Context, places []rules.Place) ([]rules.P
 				continue
 			} else if read.Err != nil {
 				return copies, read.Err
+			} else if !d.packs.AtHome(read.Place) && !d.room(true) { // Deposits have taken it meanwhile.
+				return copies, nil
 			}
 			place, err := d.bulk.Put(read.Data)
 			if err != nil {

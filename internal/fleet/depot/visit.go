@@ -132,6 +132,9 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 		}
 	}
 	cursor, code := collector.Result()
+	if code != parcel.TooLarge && a.fallsShortAgain(from, code) {
+		a.noteRefused(from, false)
+	}
 	switch code {
 	case 0:
 		a.mu.Lock()

@@ -180,6 +180,13 @@ func (h depotHost) follow(ctx context.Context) {
 	}
 }
 
+func (h depotHost) storeFailure() string {
+	if err := h.depot.StoreFailure(); err != nil {
+		return err.Error()
+	}
+	return ""
+}
+
 func (h depotHost) listLeft(m *wire.ListLeft) (*wire.Left, error) {
 	all := &wire.Left{}
 	if len(m.Circles) == 0 {

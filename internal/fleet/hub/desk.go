@@ -147,7 +147,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Memory{
 			Since: since, Logs: logs, Met: d.memory.Met(), Refilled: d.ledgers.refilled(d.peers.follow(), d.store.has),
 			PolicyLost: d.register.Policy() == nil && d.shares.knowsOfAny(), Intents: true, Uninformed: !d.memory.Informed(),
-			Hears: d.peers.inReach(),
+			Hears: d.peers.inReach(), StoreFailure: depotHost{d.server}.storeFailure(),
 		}, nil
 	case *wire.CompareNotices, *wire.FetchNotices, *wire.Notices:
 		reply, err := d.register.Answer(m)
@@ -249,7 +249,7 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 			return nil, errStalled
 		}
 		return &wire.Health{
-			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil && d.shares.lacking() == nil && d.memory.Informed(),
+			Hubs: d.list.get().Marshal(), Ready: d.unready() == nil && d.shares.lacking() == nil && d.memory.Informed() && d.depot.StoreFailure() == nil,
 			Devices: int(d.devices.Load()), Circles: int(d.store.circles.Load()), Peers: d.peers.connected(),
 		}, nil
 	}

@@ -332,11 +332,7 @@ func (c *Conversation) list(b *Book) *parcel.Listing {
 
 func (c *Conversation) answer(b *Book, w want) (out []Output) {
 	if w.chunk {
-		o := Output{Frame: &parcel.Chunk{ID: w.id}}
-		if held := b.chunks[w.id]; held != nil {
-			o.Place = held.place
-		}
-		return []Output{o}
+		return []Output{b.chunkOutput(w.id)}
 	}
 	e := b.parcels[w.id]
 	if e == nil {
@@ -344,8 +340,8 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 	}
 	if c.keeper {
 		for _, chunk := range e.chunks {
-			if !c.hello.Bulk && e.size <= tinyParcel {
-				out = append(out, Output{Frame: &parcel.Chunk{ID: chunk.id}, Place: chunk.place})
+			if !c.hello.Bulk && e.size <= tinyParcel && (c.Before5 || !b.marks.has(chunk.id)) {
+				out = append(out, b.chunkOutput(chunk.id))
 			}
 		}
 		s := e.sealed()
@@ -363,6 +359,15 @@ func (c *Conversation) answer(b *Book, w want) (out []Output) {
 		return []Output{{Frame: &parcel.Delivery{ID: e.id}, Place: e.place, head: w.head}}
 	}
 	return []Output{{Frame: &parcel.Delivery{ID: e.id}}}
+}
+
+// chunkOutput reads no mark. Each is stored once, so it may lie in a store that fails while its parcel is in the home.
+func (b *Book) chunkOutput(id content.ChunkID) Output {
+	o := Output{Frame: &parcel.Chunk{ID: id, Data: b.marks.data[id]}}
+	if held := b.chunks[id]; held != nil && !b.marks.has(id) {
+		o.Place = held.place
+	}
+	return o
 }
 
 func (e *entry) list() []content.ChunkID {

@@ -36,7 +36,7 @@ func (c *Conversation) foresee(b *Book) *parcel.Coming {
 	if len(notes)+len(news) == 0 {
 		return nil
 	}
-	chunks := newestChunks(news)
+	chunks := b.newestChunks(news)
 	f := &parcel.Coming{Chunks: uint64(len(chunks))}
 	for _, e := range slices.Concat(notes, news) {
 		f.Parcels = append(f.Parcels, e.id)
@@ -47,14 +47,14 @@ func (c *Conversation) foresee(b *Book) *parcel.Coming {
 }
 
 // newestChunks takes all of a parcel's chunks or none, since a part may be no whole file.
-func newestChunks(oldestFirst []*entry) (wants []want) {
+func (b *Book) newestChunks(oldestFirst []*entry) (wants []want) {
 	room := int64(eagerChunkBytes)
 	for _, e := range slices.Backward(oldestFirst) {
 		if e.size-int64(e.place.Size) > room || len(wants)+len(e.chunks) > eagerChunks {
 			continue
 		}
 		for _, held := range e.chunks {
-			if w := (want{id: held.id, chunk: true}); held.place.Size > 0 && !slices.Contains(wants, w) {
+			if w := (want{id: held.id, chunk: true}); held.place.Size > 0 && !b.marks.has(held.id) && !slices.Contains(wants, w) {
 				wants, room = append(wants, w), room-int64(held.place.Size)
 			}
 		}

@@ -60,7 +60,7 @@ func (b *Book) assess() {
 	b.damaged = false
 	for _, e := range b.basesFirst() {
 		damaged := !e.cleared && (e.place.lost() ||
-			slices.ContainsFunc(e.chunks, func(c *chunk) bool { return c.place.lost() }) ||
+			slices.ContainsFunc(e.chunks, func(c *chunk) bool { return c.place.lost() && !b.marks.has(c.id) }) ||
 			slices.ContainsFunc(e.bases, func(base *entry) bool { return base.damaged }))
 		if b.damaged = b.damaged || damaged; damaged != e.damaged {
 			e.damaged = damaged

@@ -21,12 +21,26 @@ type Store interface {
 	// Put returns once the object would outlive a power cut, and shows in Read and List.
 	// No part of one shows without the rest.
 	Put(ctx context.Context, name string, data *io.SectionReader) error
-	// Read fills b from an offset, with zeros for what lies past the end or cannot be read any more.
+	// Read fills b from an offset, with zeros for what lies past the end or cannot be read any more. See WithProgress.
 	Read(ctx context.Context, name string, b []byte, offset int64) error
 	// Delete takes an absent object for deleted.
 	Delete(ctx context.Context, name string) error
 	// List returns each object's size.
 	List(ctx context.Context) (map[string]int64, error)
+}
+
+type progressKey struct{}
+
+// WithProgress has a Read say, as it goes, how much of its buffer is filled for good.
+func WithProgress(ctx context.Context, filled func(n int)) context.Context {
+	return context.WithValue(ctx, progressKey{}, filled)
+}
+
+// Progress is how a Store's Read says so.
+func Progress(ctx context.Context, n int) {
+	if filled, ok := ctx.Value(progressKey{}).(func(int)); ok {
+		filled(n)
+	}
 }
 
 // Dir returns the store in one directory of a file system, which it makes when it needs it.
@@ -40,6 +54,9 @@ type directory struct {
 
 // writeStep is how much is written before the disk is told to start on it.
 const writeStep = 1 << 20
+
+// readStep is how much is read between reports of progress.
+const readStep = 128 << 10
 
 func (d directory) Put(ctx context.Context, name string, data *io.SectionReader) error {
 	if err := errors.Join(d.fsys.Mkdir(d.dir), d.fsys.SyncDir(".")); err != nil {
@@ -64,7 +81,7 @@ func (d directory) Put(ctx context.Context, name string, data *io.SectionReader)
 	return d.fsys.SyncDir(d.dir)
 }
 
-func (d directory) Read(_ context.Context, name string, b []byte, offset int64) error {
+func (d directory) Read(ctx context.Context, name string, b []byte, offset int64) error {
 	f, err := d.fsys.Open(path.Join(d.dir, name))
 	if d.absent(err) {
 		return fmt.Errorf("%w: %s", ErrLost, name)
@@ -72,9 +89,18 @@ func (d directory) Read(_ context.Context, name string, b []byte, offset int64) 
 		return err
 	}
 	defer f.Close()
-	n, _, err := disk.SalvageAt(f, b, offset)
-	clear(b[n:])
-	return err
+	for at := 0; at < len(b); at += readStep {
+		step := b[at:min(at+readStep, len(b))]
+		n, _, err := disk.SalvageAt(f, step, offset+int64(at))
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		} else if n < len(step) {
+			clear(b[at+n:])
+			return nil
+		}
+		Progress(ctx, at+n)
+	}
+	return nil
 }
 
 func (d directory) absent(err error) bool {

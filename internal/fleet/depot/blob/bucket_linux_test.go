@@ -3,6 +3,7 @@ package blob
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -117,5 +118,30 @@ func TestAnAnswerThatIgnoresItsRangeIsNoDamage(t *testing.T) {
 	})
 	if err := s.Read(t.Context(), "a", make([]byte, 2), 2); err == nil || errors.Is(err, ErrLost) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARangeThatIsGivenInPartIsAskedForAgain(t *testing.T) {
+	const object = "0123456789"
+	for _, total := range []string{"10", "*"} {
+		s := serveBucket(t, func(w http.ResponseWriter, r *http.Request) {
+			var from, to int
+			must.Get(fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &from, &to))
+			if from >= len(object) {
+				w.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+				_, _ = io.WriteString(w, "<Error><Code>InvalidRange</Code></Error>")
+				return
+			}
+			to = min(to, from+2, len(object)-1)
+			w.Header().Set("Last-Modified", "Mon, 04 Jan 2027 09:00:00 GMT")
+			w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%s", from, to, total))
+			w.WriteHeader(http.StatusPartialContent)
+			_, _ = io.WriteString(w, object[from:to+1])
+		})
+		got, filled := make([]byte, 11), 0
+		err := s.Read(WithProgress(t.Context(), func(n int) { filled = n }), "a", got, 1)
+		if err != nil || string(got) != "123456789\x00\x00" || filled != 9 {
+			t.Errorf("got %q, with progress to %d: %v", got, filled, err)
+		}
 	}
 }

@@ -38,8 +38,9 @@ type Packs struct {
 	Sealed chan struct{}
 
 	fsys        disk.FS
-	home, store blob.Store  // the second may be nil
-	refused     atomic.Bool // the last upload failed
+	home, store blob.Store            // the second may be nil
+	refused     atomic.Pointer[error] // why the last upload failed, if it did
+	unread      atomic.Pointer[failedRead]
 
 	closing sync.RWMutex
 	mu      sync.Mutex
@@ -78,7 +79,10 @@ func list(ctx context.Context, store blob.Store) (map[uint64]int64, error) {
 
 // Open does not touch the store, which may be nil.
 func Open(ctx context.Context, fsys disk.FS, store blob.Store) (*Packs, error) {
-	p := &Packs{Sealed: make(chan struct{}, 1), fsys: fsys, home: blob.Dir(fsys, dir), store: store, all: map[uint64]*pack{}}
+	p := &Packs{Sealed: make(chan struct{}, 1), fsys: fsys, home: blob.Dir(fsys, dir), all: map[uint64]*pack{}}
+	if store != nil {
+		p.store = blob.Detach(store)
+	}
 	if err := errors.Join(fsys.Mkdir(dir), fsys.SyncDir(".")); err != nil {
 		return nil, err
 	}
@@ -213,15 +217,16 @@ func (p *Packs) Sweep(ctx context.Context, strays bool) (err error) {
 	return nil
 }
 
-// Sparse returns the sealed packs that are mostly unused, and the bytes that emptying them would free.
-// What is left in them fits in half of the room in the home.
-func (p *Packs) Sparse() (sparse map[uint64]bool, waste int64) {
+// Sparse returns the sealed packs that are mostly unused, and the bytes that emptying them would free. What is left in them fits in
+// half of the room in the home. Only those in the home may borrow from its reserve, since they give back more. The rest wait while nothing leaves it.
+func (p *Packs) Sparse(owed int64) (sparse map[uint64]bool, waste int64) {
 	free, _, _ := p.fsys.Space() // On an error nothing is worth moving.
+	spare, _ := p.spare(owed)
 	sparse = p.pick(func(_ uint64, k *pack) bool {
-		if k.file != nil || k.live == 0 || !k.sparse() || 2*k.live > free {
+		if k.file != nil || k.live == 0 || !k.sparse() || 2*k.live > free || !k.home && (2*k.live > spare || !p.Drains()) {
 			return false
 		}
-		waste, free = waste+k.size-k.live, free-2*k.live
+		waste, free, spare = waste+k.size-k.live, free-2*k.live, spare-2*k.live
 		return true
 	})
 	return sparse, waste

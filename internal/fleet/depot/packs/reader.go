@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/disk"
@@ -21,8 +22,10 @@ const (
 	maxGap = 128 << 10
 	// A reader that wants leastRun in one piece, or has used that much of the last, is taken to want a whole run.
 	leastRun = 128 << 10
-	// readTimeout, for each half of a run, sends a member on to another keeper.
-	readTimeout = 5 * time.Second
+	// readPatience is how long the store may give no byte, before a member is sent on to another keeper.
+	readPatience = 5 * time.Second
+	// aheadTime is how long a request goes on for bytes that nobody has asked for yet.
+	aheadTime = time.Second
 	// A store is asked up to storeTries times, with retryPause between.
 	storeTries = 3
 	retryPause = 50 * time.Millisecond
@@ -30,6 +33,9 @@ const (
 
 // ErrDamaged means that a place has been read, and has other bytes than were stored.
 var ErrDamaged = errors.New("the bytes are not those that were stored")
+
+// ErrAway is the error of a read that has not been tried.
+var ErrAway = errors.New("the bytes are not in the hub's home")
 
 // A Read is the bytes of one Place, or why there are none. The error may match ErrDamaged or blob.ErrLost.
 type Read struct {
@@ -40,7 +46,11 @@ type Read struct {
 
 // A Reader reads what lies together in the store with one request, and keeps the rest of the last
 // run for its next call. The zero Reader is ready. It is not safe for concurrent use.
-type Reader struct{ last span }
+type Reader struct {
+	// HomeOnly makes the reads of what is in the store fail at once, with ErrAway.
+	HomeOnly bool
+	last     span
+}
 
 // A span is the part of a pack that one request brings.
 type span struct {
@@ -54,7 +64,7 @@ type span struct {
 // give reports whether the span has had sound bytes for a Read.
 func (s *span) give(r *Read) bool {
 	at := r.Place
-	if at.Pack != s.pack || at.Offset < s.start || at.Offset+at.Size > s.end || !at.Holds(s.data[at.Offset-s.start:][:at.Size]) {
+	if at.Pack != s.pack || at.Offset < s.start || int(at.Offset+at.Size-s.start) > len(s.data) || !at.Holds(s.data[at.Offset-s.start:][:at.Size]) {
 		return false
 	}
 	copy(r.Data, s.data[at.Offset-s.start:])
@@ -72,7 +82,12 @@ func (r *Reader) Read(ctx context.Context, p *Packs, reads []*Read) {
 		if r.last.give(read) {
 			continue
 		}
-		if read.Err = p.ReadHome(read.Place, read.Data); errors.Is(read.Err, blob.ErrLost) && p.store != nil {
+		read.Err = p.ReadHome(read.Place, read.Data)
+		switch {
+		case !errors.Is(read.Err, blob.ErrLost) || p.store == nil:
+		case r.HomeOnly:
+			read.Err = ErrAway
+		default:
 			away = append(away, read)
 		}
 	}
@@ -83,13 +98,14 @@ func (r *Reader) Read(ctx context.Context, p *Packs, reads []*Read) {
 	spans := spansOf(away)
 	var requests sync.WaitGroup
 	for _, s := range spans {
+		needed := int(s.end - s.start)
 		if slices.Contains(s.reads, final) {
 			if max(s.end-s.start, r.last.used) >= leastRun || r.last.leadsTo(s) {
 				s.end = s.start + RunSize
 			}
 			defer func() { r.last, r.last.reads = *s, nil }()
 		}
-		requests.Go(func() { s.fetch(ctx, p.store) })
+		requests.Go(func() { p.noteRead(ctx, s.pack, s.fetch(ctx, p.store, needed)) })
 	}
 	requests.Wait()
 }
@@ -114,23 +130,44 @@ func spansOf(reads []*Read) (spans []*span) {
 }
 
 // fetch asks again after a reply that has failed or has wrong bytes, since one bad reply says little of a bucket.
-func (s *span) fetch(ctx context.Context, store blob.Store) {
-	ctx, cancel := context.WithTimeout(ctx, readTimeout*time.Duration(1+(s.end-s.start)/(RunSize/2+1)))
-	defer cancel()
-	s.data = make([]byte, s.end-s.start)
+func (s *span) fetch(ctx context.Context, store blob.Store, needed int) error {
 	lacking := slices.Clone(s.reads)
 	for try := 1; ; try++ {
-		err := store.Read(ctx, nameOf(s.pack), s.data, int64(s.start))
+		err := s.request(ctx, store, needed)
 		for _, read := range lacking {
 			read.Err = cmp.Or(err, ErrDamaged)
 		}
 		if err == nil {
 			lacking = slices.DeleteFunc(lacking, s.give)
 		}
-		if len(lacking) == 0 || errors.Is(err, blob.ErrLost) || try == storeTries || !pace.Sleep(ctx, pace.Jitter(retryPause)) {
-			return
+		final := errors.Is(err, blob.ErrLost) || errors.Is(err, context.DeadlineExceeded) || try == storeTries
+		if len(lacking) == 0 || final || !pace.Sleep(ctx, pace.Jitter(retryPause)) {
+			return err
 		}
 	}
+}
+
+// request goes on for as long as bytes come. On a slow line it ends the span early, once that has the bytes that are needed.
+func (s *span) request(ctx context.Context, store blob.Store, needed int) error {
+	ctx, renew, cancel := pace.WithPatience(ctx, readPatience)
+	defer cancel()
+	var filled atomic.Int64
+	data, began := make([]byte, s.end-s.start), time.Now()
+	err := store.Read(blob.WithProgress(ctx, func(n int) {
+		filled.Store(int64(n))
+		if n >= needed && time.Since(began) >= aheadTime {
+			cancel()
+		} else {
+			renew(readPatience)
+		}
+	}), nameOf(s.pack), data, int64(s.start))
+	if n := int(filled.Load()); err != nil && n >= needed {
+		data, s.end = data[:n], s.start+uint32(n)
+	} else if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	s.data = data
+	return nil
 }
 
 // AtHome reports whether a Place can probably be read without the store.

@@ -15,6 +15,9 @@ const uploadPatience = 5 * time.Minute
 // Upload moves one sealed pack to the blob store, and reports whether there was one. Each that has arrived allows
 // one more at a time. So on a slow line the first arrives soon, and does not share the line with all the rest.
 func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
+	if p.refused.Load() != nil && len(p.pick(func(_ uint64, k *pack) bool { return k.home && k.live > 0 })) == 0 {
+		p.refused.Store(nil) // Nothing is left to try it with.
+	}
 	for id := range p.pick(func(_ uint64, k *pack) bool {
 		if found || p.store == nil || p.uploading > p.uploaded || !k.home || k.file != nil || k.moving || k.lost || k.live == 0 {
 			return false
@@ -26,7 +29,11 @@ func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
 		if err = p.upload(ctx, id); err == nil {
 			err = disk.Discard(p.fsys, pathOf(id))
 		}
-		p.refused.Store(err != nil)
+		if err != nil {
+			p.refused.Store(new(err))
+		} else {
+			p.refused.Store(nil)
+		}
 		p.update(id, func(k *pack) {
 			k.moving, k.home = false, err != nil
 			p.uploading--
@@ -40,7 +47,7 @@ func (p *Packs) Upload(ctx context.Context) (found bool, err error) {
 }
 
 // Drains reports whether packs leave the home by themselves, for a store that takes them.
-func (p *Packs) Drains() bool { return p.store != nil && !p.refused.Load() }
+func (p *Packs) Drains() bool { return p.store != nil && p.refused.Load() == nil }
 
 func (p *Packs) upload(ctx context.Context, id uint64) error {
 	f, err := p.fsys.Open(pathOf(id))
