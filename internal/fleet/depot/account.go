@@ -24,23 +24,24 @@ const leastStored = 64 << 10
 type account struct {
 	depot      *Depot
 	id         circle.ID
-	empty      atomic.Bool   // it is known to have no pages
-	laden      atomic.Bool   // it holds some bytes, or has yet to be read
-	damaged    atomic.Bool   // as its book last said
-	seq        atomic.Uint64 // likewise
-	visits     atomic.Uint64 // in which it has begun to collect
-	refilled   atomic.Bool   // the other keepers have been asked in this run
-	whole      atomic.Bool   // and enough of them have given all that they hold
-	cutOff     atomic.Bool   // all of them have been unheard, and none has given anything since
-	short      atomic.Bool   // see reckon
-	pinched    atomic.Bool   // the disk has less room than its quota
-	cramped    atomic.Bool   // and most of that is used, so what would give way must be freed ahead of need
-	setBack    atomic.Bool   // it has lost or refused something in this run
-	collecting atomic.Bool   // from another keeper, in bulk
-	unpassed   atomic.Int64  // bytes of members' chunks since the other keepers were last offered any
-	namedBy    sync.Map      // the hubs that held something of it when they were asked
-	wanting    sync.Map      // the keepers that did not give all that they listed, at the last visit
-	shown      sync.Map      // for each keeper, the mark of rules.ServeKeeper
+	empty      atomic.Bool                // it is known to have no pages
+	laden      atomic.Bool                // it holds some bytes, or has yet to be read
+	damaged    atomic.Bool                // as its book last said
+	seq        atomic.Uint64              // likewise
+	visits     atomic.Uint64              // in which it has begun to collect
+	refilled   atomic.Bool                // the other keepers have been asked in this run
+	whole      atomic.Bool                // and enough of them have given all that they hold
+	cutOff     atomic.Bool                // all of them have been unheard, and none has given anything since
+	short      atomic.Bool                // see reckon
+	pinched    atomic.Bool                // the disk has less room than its quota
+	cramped    atomic.Bool                // and most of that is used, so what would give way must be freed ahead of need
+	setBack    atomic.Bool                // it has lost or refused something in this run
+	collecting atomic.Bool                // from another keeper, in bulk
+	unpassed   atomic.Int64               // bytes of members' chunks since the other keepers were last offered any
+	namedBy    sync.Map                   // the hubs that held something of it when they were asked
+	latest     atomic.Pointer[circle.Log] // as Changed last said
+	wanting    sync.Map                   // the keepers that did not give all that they listed, at the last visit
+	shown      sync.Map                   // for each keeper, the mark of rules.ServeKeeper
 
 	mu       sync.Mutex
 	book     *rules.Book  // nil if it is not in memory

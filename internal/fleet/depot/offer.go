@@ -35,6 +35,7 @@ type offered struct {
 	account *account
 	seq     uint64
 	size    int
+	slips   bool          // it has some
 	delay   time.Duration // before the visit that may have to follow
 }
 
@@ -78,17 +79,37 @@ func (p *passer) offer(a *account, delay time.Duration) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if log := a.latest.Load(); log != nil && log.Epoch() != o.Epoch { // It is too late for recallOffers.
+		notice = nil
+	}
 	for _, hub := range others {
 		t := p.trunks[routeKey{hub: hub}]
 		if notice == nil || t == nil || t.bytes+len(notice) > offerWindow || t.bytesOf[a]+len(notice) > circleWindow || p.paused(hub) {
 			p.order(routeKey{hub: hub}, a, delay)
 			continue
 		}
-		t.unanswered[o.Number] = offered{a, a.offeredTo.Seq, len(notice), delay}
+		t.unanswered[o.Number] = offered{a, a.offeredTo.Seq, len(notice), hasSlips(outs), delay}
 		t.bytes, t.bytesOf[a] = t.bytes+len(notice), t.bytesOf[a]+len(notice)
 		t.Notify(notice, wait)
 		p.depot.counts.offers.Add(1)
 		p.depot.counts.bytesOut.Add(int64(len(notice)))
+	}
+}
+
+// recallOffers resets each trunk on which slips of a circle's may have yet to leave. Visits make good all that it carried.
+func (p *passer) recallOffers(a *account) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, t := range p.trunks {
+		if t.bytesOf[a] == 0 {
+			continue
+		}
+		for _, o := range t.unanswered {
+			if o.account == a && o.slips {
+				t.Reset()
+				break
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,6 +67,14 @@ func placed(outs []rules.Output) (size int) {
 	return size
 }
 
+// hasSlips reports whether some frames give another keeper a parcel's slips.
+func hasSlips(outs []rules.Output) bool {
+	return slices.ContainsFunc(outs, func(o rules.Output) bool {
+		f, ok := o.Frame.(*parcel.Deposit)
+		return ok && len(f.Slips) > 0
+	})
+}
+
 // A scratch has the buffers of a talk while it speaks.
 type scratch struct {
 	data  []byte
@@ -85,6 +94,9 @@ func (s *scratch) take(n int) []byte {
 }
 
 func (t *talk) send(outs []rules.Output, batch *wire.Batch) error {
+	if hasSlips(outs) {
+		t.sentSlips.Store(true)
+	}
 	for _, o := range outs {
 		size := batch.Add(func(b []byte) []byte { return t.codec.Append(b, o.Frame) })
 		t.account.depot.counts.sent(o.Frame, size)

@@ -132,3 +132,38 @@ func TestAnOfferThatIsLostIsMadeGood(t *testing.T) {
 		})
 	}
 }
+
+// The network's own buffer cannot be recalled, so the test counts the connections that are made again.
+func TestAnEvictionResetsOnlyATrunkThatMayHoldItsSlips(t *testing.T) {
+	for name, test := range map[string]struct {
+		chunks int
+		wait   time.Duration // between the save and the eviction
+		resets bool
+	}{
+		"an offer is on its way": {1, 0, true},
+		"so is a visit's parcel": {large, 4500 * time.Millisecond, true},
+		"all has been answered":  {large, time.Minute, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, w *world) {
+				from, to := w.Hubs[0], w.Hubs[1]
+				first := w.save(from, large) // Both trunks are then up.
+				w.Cut(w.a.Name, to.Host)
+				w.Start(w.a)
+				w.Pass(time.Minute)
+				w.spreadHubs(time.Second)
+				before := w.metric("handshakes_total", to)
+				s := w.save(from, test.chunks)
+				w.Pass(test.wait)
+				w.Check(w.a.Evict(w.b))
+				w.c.ShareLog(w.a)
+				w.Check(w.a.Flush(t.Context()))
+				w.Pass(time.Minute)
+				if dialled := w.metric("handshakes_total", to) - before; (dialled > 0) != test.resets {
+					t.Errorf("the other keeper is dialled %d times", dialled)
+				}
+				w.holds(to, first, s)
+			})
+		})
+	}
+}

@@ -199,5 +199,8 @@ func (l *Line) Close() {
 	}
 }
 
-// Reset is Close, since a line cannot take back what it has given to the trunk.
+// Reset is Close, since a line cannot take back what it has given to the trunk. See Recall.
 func (l *Line) Reset() { l.Close() }
+
+// Recall keeps all that the line has yet to deliver from leaving, at the cost of its whole trunk. It does not block.
+func (l *Line) Recall() { l.trunk.Reset() }

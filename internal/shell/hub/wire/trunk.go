@@ -76,6 +76,9 @@ func (t *Trunk) Run(notice func([]byte), opened func(*Line)) error {
 // Close makes Run return. It does not block.
 func (t *Trunk) Close() { t.pipe.Close() }
 
+// Reset is Close, and drops what has yet to leave.
+func (t *Trunk) Reset() { t.pipe.Reset() }
+
 // Ended reports whether the trunk carries nothing any more.
 func (t *Trunk) Ended() bool {
 	select {
