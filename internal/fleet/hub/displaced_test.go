@@ -64,3 +64,26 @@ func TestAHomeIsRestoredBesideItsCopyAfterALoss(t *testing.T) {
 		})
 	}
 }
+
+func TestAnEmptiedKeeperGetsEarlierPiecesThoughTheMemberIsQuicker(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		backup := guard(t, o, o.Circle("ann", "laptop")...)
+		home := backup.startCopy()
+		for _, h := range o.Hubs {
+			for _, other := range o.Hubs {
+				o.Distance(h.Host, other.Host, 400*time.Millisecond)
+			}
+			h.Stop()
+			h.Empty()
+			h.Start()
+			o.Pass(10 * time.Millisecond)
+			home.generation--
+			_ = home.deposit(0) // The same share again. The hub may still be starting.
+			if o.Pass(30 * time.Second); !healthy(o, h) {
+				t.Fatalf("%s is not healthy", h.Host)
+			}
+		}
+		home.expectOpens(true)
+		backup.expectOpens(true)
+	})
+}

@@ -101,15 +101,22 @@ func lacks(e *vault.Entry, g share.Generation) bool {
 	return held.Generation < g
 }
 
-// mend makes this hub's piece of a member's share from two others, the keepers' if it can. An
-// accepted eviction has erased one of those. After any failure the piece waits for the next offer.
-func (s *shares) mend(ctx context.Context, m *wire.Mend) {
+// mayLackEarlier reports whether an entry has a piece of a later generation than the first, and none beside it. So it is
+// when the member has been quicker than the other keepers to fill a new disk.
+func mayLackEarlier(e *vault.Entry) bool {
+	t := testimony(e)
+	return t.Sound && !t.Whole && t.Generation > share.First && len(e.Displaced) == 0
+}
+
+// mend makes this hub's pieces of a member's shares from two others, the keepers' if it can. An accepted eviction has
+// erased one of those. After any failure they wait for the next offer. It reports whether the keepers may have more to give.
+func (s *shares) mend(ctx context.Context, m *wire.Mend) (unfinished bool) {
 	e, err := s.get(m.Home)
 	kept, passed := s.partners(m.Home)
-	if err != nil || len(kept) != keepers.Count-1 || !lacks(e, m.Generation) {
-		return
+	if err != nil || len(kept) != keepers.Count-1 || !lacks(e, m.Generation) && !mayLackEarlier(e) {
+		return false
 	}
-	s.mendFrom(ctx, m, [2]*peerLink(kept), [2]org.Key{})
+	unfinished = s.mendFrom(ctx, m, [2]*peerLink(kept), [2]org.Key{})
 	for i, second := range passed {
 		for _, first := range slices.Concat(kept, passed[:i]) {
 			if e, err := s.get(m.Home); err == nil && lacks(e, m.Generation) {
@@ -117,30 +124,32 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) {
 			}
 		}
 	}
+	return unfinished
 }
 
-// mendFrom asks two hubs for their parts, and names to each its partner. It goes on with the
-// displaced generations that both have, which backups of the home need.
-func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLink, named [2]org.Key) {
-	ask := func(below share.Generation) (parts [2]*wire.Part, ok bool) {
+// mendFrom asks two hubs for their parts, and names to each its partner. It goes on with the displaced generations
+// that both have, which backups of the home need. If one falls silent it keeps none of those, so that it asks again.
+func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLink, named [2]org.Key) (unfinished bool) {
+	ask := func(below share.Generation) (parts [2]*wire.Part, err error) {
 		for i, l := range partners {
-			if parts[i] = s.askPart(ctx, l, &wire.AskPart{Home: m.Home, Partner: named[i], Below: below}); parts[i] == nil {
-				return parts, false
+			if parts[i], err = s.askPart(ctx, l, &wire.AskPart{Home: m.Home, Partner: named[i], Below: below}); err != nil {
+				return parts, err
 			}
 		}
-		return parts, true
+		return parts, nil
 	}
-	parts, ok := ask(0)
-	if !ok {
-		return
+	silent := func(err error) bool { return err != nil && !wire.Refused(err, wire.Denied) }
+	parts, err := ask(0)
+	if err != nil {
+		return silent(err)
 	}
 	own, checked := s.sum(m.Home, parts, partners)
 	if own == nil {
-		return
+		return false
 	}
 	deposits := []share.Deposit{*own}
 	for below, rounds := share.Generation(math.MaxInt64), 0; below > 0 && rounds < 2*vault.MaxDisplaced; rounds++ {
-		if parts, ok = ask(below); !ok {
+		if parts, err = ask(below); err != nil {
 			break
 		}
 		a, _ := parts[0].Ticket.Peek() // The sum checks both.
@@ -153,7 +162,11 @@ func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLi
 			deposits = append(deposits, *d)
 		}
 	}
+	if silent(err) {
+		deposits = deposits[:1]
+	}
 	s.keepMended(ctx, deposits, checked)
+	return silent(err)
 }
 
 // sum returns the piece that two parts make, or nil, and whether a commitment covers it.
@@ -177,16 +190,24 @@ func (s *shares) sum(home share.Home, parts [2]*wire.Part, partners [2]*peerLink
 	return &share.Deposit{Ticket: a.Ticket, Piece: piece}, checked
 }
 
-// keepMended stores a member's piece that has come from other hubs, if this one still lacks it. The deposits
-// after the first are displaced ones. Their tickets have been checked.
+// keepMended stores a member's piece that has come from other hubs, if this one still lacks it, and the
+// displaced ones that follow it. Their tickets have been checked.
 func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, checked bool) {
 	ticket, _ := deposits[0].Ticket.Peek()
 	r := s.store.open(ticket.Home.Circle)
 	defer s.store.release(r)
 	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
 	err := s.update(ticket.Home, func(e *vault.Entry, _ bool) bool {
-		if !entitled(r.dossier().Log, ticket) || !lacks(e, ticket.Generation) {
+		if !entitled(r.dossier().Log, ticket) {
 			return false
+		} else if !lacks(e, ticket.Generation) {
+			kept := false
+			for _, d := range deposits[1:] {
+				if earlier, _ := d.Ticket.Peek(); e.DisplacedPiece(earlier.Generation) == nil {
+					kept = e.KeepBeside(d) || kept
+				}
+			}
+			return kept
 		}
 		e.Account.Hub, e.Account.Keepers = org.KeyOf(s.key), keysOf(ticket.Holders(r.placement().list))
 		e.Keep(deposits[0])
@@ -204,22 +225,21 @@ func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, check
 	}
 }
 
-// askPart returns nil after any failure. It waits a moment for the link to a hub that has dialled this one.
-func (s *shares) askPart(ctx context.Context, l *peerLink, m *wire.AskPart) *wire.Part {
+// askPart waits a moment for the link to a hub that has dialled this one.
+func (s *shares) askPart(ctx context.Context, l *peerLink, m *wire.AskPart) (*wire.Part, error) {
 	ctx, cancel := context.WithTimeout(ctx, consultTime)
 	defer cancel()
 	for {
 		changed := s.peers.watch()
 		if peer := l.out.Load(); peer != nil && !peer.Overdue() {
-			part, _ := wire.Call[wire.Part](ctx, peer, m)
-			return part
+			return wire.Call[wire.Part](ctx, peer, m)
 		} else if peer != nil || l.in.Load() == nil {
-			return nil
+			return nil, errors.New("that hub is out of reach")
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil
+			return nil, ctx.Err()
 		}
 	}
 }
@@ -245,7 +265,9 @@ func (s *shares) part(ctx context.Context, asker *peerLink, c *wire.Conn, m *wir
 		return nil, errNoPart
 	}
 	e, err := s.shown(home, c)
-	if err != nil || !entitles(r.dossier().Log, e) || !e.Sound() || e.Piece.Whole {
+	if err != nil {
+		return nil, errDisk
+	} else if !entitles(r.dossier().Log, e) || !e.Sound() || e.Piece.Whole {
 		return nil, errNoPart
 	}
 	held := vault.Displaced{Piece: e.Piece, Ticket: e.Ticket}

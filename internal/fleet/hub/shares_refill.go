@@ -31,6 +31,7 @@ func (s *shares) lacking() error {
 }
 
 // pieceless returns the members and standbys of this hub's circles of whose shares it has no piece. Some have no share at all.
+// On a new disk it adds those whose earlier pieces it may lack.
 func (s *shares) pieceless() []share.Home {
 	homes := map[share.Home]bool{}
 	for r := range s.store.all {
@@ -50,7 +51,7 @@ func (s *shares) pieceless() []share.Home {
 		}
 		delete(homes, home)
 		reads.Go(func() error {
-			if e, err := s.get(home); err != nil || lacks(e, 0) { // The sweep reports a failing disk.
+			if e, err := s.get(home); err != nil || lacks(e, 0) || mayLackEarlier(e) && !s.memory.Filled() { // The sweep reports a failing disk.
 				mu.Lock()
 				defer mu.Unlock()
 				bare = append(bare, home)
@@ -154,10 +155,11 @@ func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.H
 			continue
 		}
 		mends.Go(func() error {
+			unfinished := true
 			if h.absent+h.silent == 0 {
-				s.mend(ctx, &wire.Mend{Home: home, Generation: h.generation})
+				unfinished = s.mend(ctx, &wire.Mend{Home: home, Generation: h.generation})
 			}
-			if e, _ := s.get(home); lacks(e, 0) && !s.knowsRemoved(home) { // A failing disk counts as a lost piece.
+			if e, _ := s.get(home); (lacks(e, 0) || unfinished && mayLackEarlier(e)) && !s.knowsRemoved(home) { // A failing disk counts as a lost piece.
 				mu.Lock()
 				defer mu.Unlock()
 				owed = append(owed, home)
