@@ -107,14 +107,14 @@ func (p *peers) consult(ctx context.Context, r *room) verdict {
 		findings *wire.Findings
 	}
 	links, busy := p.sources(pl)
-	answers, question := make(chan answer, len(links)), &wire.Inquire{Have: wire.HaveOf(r.dossier())}
+	answers := make(chan answer, len(links))
 	standIns := 0
 	var straggling *time.Timer
 	for _, l := range links {
 		if !pl.keeps(l) {
 			standIns++
 		}
-		go func() { answers <- answer{l, p.inquire(ctx, l, question)} }()
+		go func() { answers <- answer{l, p.inquire(ctx, l, r.id)} }()
 	}
 	for waiting := len(links); waiting > 0 && (standIns > 0 || !t.certain()); waiting-- {
 		if t.sure() && straggling == nil {
@@ -122,10 +122,6 @@ func (p *peers) consult(ctx context.Context, r *room) verdict {
 			defer straggling.Stop()
 		}
 		a := <-answers
-		if a.findings != nil && !a.findings.Update.Empty() {
-			a.findings.Update.Circle = r.id
-			p.store.mergeFrom(a.link, a.findings.Update)
-		}
 		if !pl.keeps(a.link) {
 			standIns--
 		} else if a.findings != nil {
@@ -139,30 +135,6 @@ func (p *peers) consult(ctx context.Context, r *room) verdict {
 		return tooSoon
 	}
 	return unsure
-}
-
-// inquire returns a hub's answer, or nil. It waits for one that is still awaited.
-func (p *peers) inquire(ctx context.Context, l *peerLink, question *wire.Inquire) *wire.Findings {
-	for {
-		p.mu.Lock()
-		peer, awaited, changed := l.out.Load(), p.awaited(l), p.changed
-		p.mu.Unlock()
-		if peer != nil {
-			findings, _ := wire.Call[wire.Findings](ctx, peer, question) // The link reports its own failure.
-			if findings != nil && p.register.PullOne(ctx, peer, findings.Standing) != nil {
-				return nil
-			}
-			return findings
-		}
-		if !awaited {
-			return nil
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return nil
-		}
-	}
 }
 
 // recheck consults again for the devices that were taken without an answer,

@@ -64,6 +64,7 @@ type peerLink struct {
 	silentSince atomic.Pointer[time.Time]
 	relied      atomic.Pointer[reliance]
 	pledge      *pledge
+	inquiries   inquiries
 	depotAsked  atomic.Pointer[roster] // under which its depot said what it holds
 	depotHeard  atomic.Pointer[roster] // likewise, though its depot may be off
 

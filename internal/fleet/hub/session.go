@@ -38,6 +38,8 @@ const (
 	messageBurst      = 100
 )
 
+var errUnchecked = wire.Refuse(wire.Refilling, "it does not know this device, and has yet to hear from the circle's other keepers")
+
 var errNotMember = wire.Refuse(wire.Denied, "this device is not a member of a circle that the hub knows")
 
 var errFull = wire.Refuse(wire.Full, "it has all the devices that it can hold")
@@ -270,6 +272,9 @@ func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.R
 		_ = s.turnAway(ctx, d) // It may have left, as it was told to.
 		return refusal
 	}
+	if _, known := d.room.dossier().Log.Device(d.device); !known && len(d.heads) == 0 && s.stranger(verdict) == errUnchecked {
+		return errUnchecked // It has no log to show. Only a refusal that comes at once sends it to its next hub.
+	}
 	if d.room.enter(d) {
 		return nil
 	}
@@ -291,6 +296,16 @@ func (s *server) admit(ctx context.Context, d *session, verdict verdict) *wire.R
 	// A device whose void join never spread can learn that in no other way.
 	if proof := d.room.dossier().Log.Rebut(d.device, offer.Heads, offer.Records); proof != nil {
 		d.conn.Send(&wire.Log{Heads: offer.Heads, Records: proof})
+	} else if _, known := d.room.dossier().Log.Device(d.device); !known {
+		return s.stranger(verdict)
+	}
+	return errNotMember
+}
+
+// stranger refuses a device of which the hub has no record. It denies none while another keeper may have one, so that the device tries that.
+func (s *server) stranger(verdict verdict) *wire.Refusal {
+	if verdict != sure && s.personal == nil {
+		return errUnchecked
 	}
 	return errNotMember
 }
@@ -338,7 +353,7 @@ func (s *server) checkFounding(d *session, records [][]byte, verdict verdict) (*
 	case errors.Is(err, dossier.ErrForeign):
 		return nil, wire.Refuse(wire.Denied, err.Error())
 	case first.Log.Len() == 0:
-		return nil, errNotMember
+		return nil, s.stranger(verdict)
 	case len(s.store.users.circlesOf(first.User())) >= s.limits.CirclesPerUser:
 		s.log.Warn("a user has too many circles", "user", first.User(), "device", d.device.String())
 		return nil, wire.Refuse(wire.Denied, fmt.Sprintf("the user has %d circles already: ask an admin", s.limits.CirclesPerUser))
