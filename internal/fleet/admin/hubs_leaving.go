@@ -57,7 +57,7 @@ func mayRun(l *hubLink, failure error, others []reply[standing]) error {
 	if wire.Refused(failure, wire.Full) {
 		return fmt.Errorf("the disk of %s does not answer, and it may have circles that the other hubs lack: mend it or, to give those up, stop it first", addr)
 	} else if l.up() {
-		return fmt.Errorf("%s runs, and has not said (%v) whether it %w: try again or, to give that up, stop it first", addr, failure, errPassing)
+		return fmt.Errorf("%s runs, and has not said whether it %w: try again or, to give that up, stop it first (%w)", addr, errPassing, failure)
 	}
 	for _, other := range others {
 		if slices.Contains(other.value.memory.Hears, l.hub.Key) {

@@ -112,7 +112,7 @@ func (s *shares) holdings(ctx context.Context, homes []share.Home) (_ map[share.
 	sure = true
 	maps.DeleteFunc(found, func(home share.Home, h holding) bool {
 		likely := guarded || s.isStandby(home)
-		sure = sure && !(likely && h.absent >= share.Needed(ro.list))
+		sure = sure && (!likely || h.absent < share.Needed(ro.list))
 		return h.sound == 0 && (h.silent == 0 || !likely)
 	})
 	return found, sure

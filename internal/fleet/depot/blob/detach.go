@@ -30,16 +30,17 @@ func (d *detached) call(ctx context.Context, name string, f func() error) error 
 	if !d.begin(name) {
 		return errHung
 	}
-	done := make(chan error, 1)
+	var err error
+	done := make(chan struct{})
 	go func() {
-		err := f()
+		defer close(done)
+		err = f()
 		d.mu.Lock()
+		defer d.mu.Unlock()
 		delete(d.changing, name)
-		d.mu.Unlock()
-		done <- err
 	}()
 	select {
-	case err := <-done:
+	case <-done:
 		return err
 	case <-ctx.Done():
 		d.overdue.Add(1)
