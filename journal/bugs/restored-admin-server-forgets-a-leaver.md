@@ -10,6 +10,6 @@
 
 Publishing each id in the register would be exact, but every hub keeps each notice for ever. The tag costs nothing. It is not believed for a name that has been suspended or renamed, which may have changed hands.
 
-**Left.** Someone who was renamed before they enrolled is not found. If another has since taken that name and enrolled, all after the backup, the id is taken for the second person's.
+**Left.** Someone who was renamed before they enrolled is not found. Their id is not taken for the name's next holder, since [every rename is published](directory-offboards-without-proof.md).
 
 **Tests.** `TestARestoredHomeSuspendsThoseWhoWereAddedSince` and `TestALostIDSuspendsNoNamesake`.

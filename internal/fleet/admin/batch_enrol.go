@@ -74,13 +74,19 @@ func (st *Staff) enrolRows(byUser [][]*Outcome, dir string, lifetime time.Durati
 	unlisted := org.Statement{Kind: org.Enrolled}
 	for _, rows := range byUser {
 		o, path := rows[0], filepath.Join(dir, enrolmentName(rows[0].User))
+		_, offboardedAs := st.formerNames(o.User, nil)
 		switch old, err := st.readEnrolment(path, o.User); {
 		case err != nil:
 			o.fail(err)
 		case old == nil && st.IsOffboarded(o.User):
 			o.fail(fmt.Errorf("%q has been offboarded: remove the row, or if they are back, enrol them by name", o.User))
+		case old == nil && len(offboardedAs) > 0 && !st.IsEnrolled(o.User):
+			o.fail(fmt.Errorf("%q has been offboarded as %q: remove the row, or if they are back or never left, enrol them by name", o.User, offboardedAs[0]))
 		case old == nil:
 			o.Result, o.File = Planned, path
+			if st.IsSuspended(o.User) {
+				o.Warnings = []string{o.User + " is suspended: see `lockbox admin suspended`."}
+			}
 			planned, users = append(planned, o), append(users, o.User)
 		default:
 			entry := st.self.register.Entry(old.Cert)

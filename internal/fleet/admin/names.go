@@ -38,6 +38,11 @@ func (st *Staff) Name(people ...[]org.Enrollee) error {
 	return st.self.register.Take(notices...)
 }
 
+// Bearer returns for whom Name has last entered a name, and when, or zeros. A later entry has a later date.
+func (st *Staff) Bearer(name string) (person org.Key, unix int64) {
+	return st.self.register.Bearer(name)
+}
+
 // IsNamed reports whether Name has entered a name for anyone.
 func (st *Staff) IsNamed(name string) bool {
 	_, since := st.self.register.Bearer(name)
@@ -128,4 +133,18 @@ func (st *Staff) formerNames(user string, signOns []register.Entry) (names, offb
 		}
 	}
 	return names, offboarded
+}
+
+// SuspendedSince keeps of some suspensions those of the people who were suspended at or after a time.
+// A name that a leaver is given later has a date of its own, so a person's earliest counts.
+func (st *Staff) SuspendedSince(all []Suspension, since time.Time) []Suspension {
+	isEarlier := func(s Suspension) bool { return s.Since.Before(since.Truncate(time.Second)) }
+	var earlier []string
+	for _, s := range all {
+		if isEarlier(s) && s.State != SuspensionOffboarded { // Such a name stays suspended when its person is reinstated.
+			earlier = append(earlier, s.User)
+		}
+	}
+	isTheirs := st.ReinstatedWith(earlier...)
+	return slices.DeleteFunc(slices.Clone(all), func(s Suspension) bool { return isEarlier(s) || isTheirs(s.User) })
 }

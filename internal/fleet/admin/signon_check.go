@@ -222,8 +222,8 @@ func (s *SignOns) rivals() (admins []*org.Cert) {
 }
 
 // isColleague reports whether a certificate is that of another admin who can enrol people.
-func (s *SignOns) isColleague(c *org.Cert) bool {
-	return c.Key != s.self.cert.Key && s.self.register.IsAdmin(c) && s.self.register.CheckRole(c, org.Admin, time.Now()) == nil
+func (st *Staff) isColleague(c *org.Cert) bool {
+	return c.Key != st.self.cert.Key && st.self.register.IsAdmin(c) && st.self.register.CheckRole(c, org.Admin, time.Now()) == nil
 }
 
 // checkUnused refuses an enrolment of which the hubs show no circle, if it may have founded one all the same.

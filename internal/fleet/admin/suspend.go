@@ -8,8 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"lockbox/internal/fleet/hub/register"
@@ -83,8 +85,9 @@ func (st *Staff) signTurns(kind org.NoticeKind, turns []org.Turn) error {
 type Ruling struct {
 	User    string
 	Suspend bool
-	Due     int64 // as in org.Turn
-	Active  bool  // the directory calls them so
+	Due     int64  // as in org.Turn
+	Turn    uint32 // if an admin has ended this suspension, no other is begun
+	Active  bool   // the directory calls them so
 }
 
 // turnsFor returns what must be signed for some rulings to hold.
@@ -95,7 +98,7 @@ func (st *Staff) turnsFor(rulings []Ruling) (begun, ended []org.Turn) {
 			ended = append(ended, org.Turn{Name: s.Name, Number: s.Number, Revision: 1})
 		case s.Suspended() && !r.Suspend:
 			ended = append(ended, org.Turn{Name: s.Name, Number: s.Number})
-		case !s.Suspended() && r.Suspend && s.Number < math.MaxUint32:
+		case !s.Suspended() && r.Suspend && !s.Overruled(r.Turn) && s.Number < math.MaxUint32:
 			begun = append(begun, org.Turn{Name: r.User, Number: s.Number + 1, Due: r.Due})
 		}
 	}
@@ -123,13 +126,31 @@ func compareWithHalf(list *org.HubList, partial *Partial) int {
 }
 
 func (st *Staff) confirmTurns(ctx context.Context) error {
+	_, err := st.hearHalf(ctx)
+	return err
+}
+
+// HearEnough fails unless the hubs in reach can confirm any change, and say whether any name is in use.
+func (st *Staff) HearEnough(ctx context.Context) error {
+	partial, err := st.hearHalf(ctx)
+	if err != nil {
+		return errors.New("fewer than half of the hubs answer, so the grace periods stand still")
+	} else if partial.couldHideACircle() {
+		return fmt.Errorf("the grace periods stand still: %w", partial)
+	}
+	return nil
+}
+
+func (st *Staff) hearHalf(ctx context.Context) (*Partial, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	replies, failures := listedRound(ctx, st.pool, everyHub, (len(st.lists.Hubs().Hubs)+1)/2, st.lists.tell)
-	if list := st.lists.Hubs(); compareWithHalf(list, absent(list, replies)) < 0 {
-		return fmt.Errorf("%w (%w)", ErrFewHubs, cmp.Or(cmp.Or(failures...), ErrNoHub))
+	list := st.lists.Hubs()
+	partial := absent(list, replies)
+	if compareWithHalf(list, partial) < 0 {
+		return partial, fmt.Errorf("%w (%w)", ErrFewHubs, cmp.Or(cmp.Or(failures...), ErrNoHub))
 	}
-	return nil
+	return partial, nil
 }
 
 // Reschedule publishes new dates for some turns, as Standing gave them. It brings back none that has ended.
@@ -160,6 +181,47 @@ func (st *Staff) HearMost(ctx context.Context) error {
 	return nil
 }
 
+// checkEndsKept fails unless most hubs have kept their disks since a suspension began, or have
+// been refilled by every admin who could have ended it.
+func (st *Staff) checkEndsKept(ctx context.Context, s register.Standing) error {
+	replies, err := each(ctx, st.pool, everyHub, askMemory)
+	if err != nil {
+		return err
+	}
+	m, awaited := st.pool.memoryOf(replies), map[string]bool{}
+	var whole []reply[wire.Memory]
+	for _, r := range replies {
+		lost, lacks := r.value.Logs > max(s.Since, st.self.home.firstMet()) && !m.added[r.value], false
+		for _, c := range st.self.register.Admins() {
+			if lost && st.isColleague(c) && !slices.Contains(r.value.Refilled, c.Key) {
+				awaited[c.Name], lacks = true, true
+			}
+		}
+		if !lacks {
+			whole = append(whole, r)
+		}
+	}
+	if len(awaited) == 0 || compareWithHalf(m.list, absent(m.list, whole)) > 0 {
+		return nil
+	}
+	return fmt.Errorf("%w since %s was suspended, perhaps with a reinstatement, so each of these admins must run `lockbox admin refill`, or be revoked: %s",
+		ErrForgotten, s.Name, strings.Join(slices.Sorted(maps.Keys(awaited)), ", "))
+}
+
+// isEnrolledAnew reports whether a name has listed enrolments that no offboarding covers, and all are later than its suspension.
+func (st *Staff) isEnrolledAnew(user string) bool {
+	since, entries := st.Standing(user).Since, st.self.register.Entries(user)
+	if last, _ := st.lastOffboarding(user); last != nil {
+		entries = slices.DeleteFunc(entries, func(e register.Entry) bool { return e.Time < last.Time || slices.Contains(last.Keys, e.Key) })
+	}
+	return len(entries) > 0 && !slices.ContainsFunc(entries, func(e register.Entry) bool { return e.Time <= since })
+}
+
+// HasReturned reports whether a name has been offboarded, and enrolled again only since it was last suspended.
+func (st *Staff) HasReturned(user string) bool {
+	return st.Offboardings(user) > 0 && st.isEnrolledAnew(user)
+}
+
 // OffboardSuspended offboards the user of a turn, unless that has ended. It returns nil once nothing
 // is left to sign, which may be so from the start. Otherwise it calls lastWord just before it
 // signs, and an error from that stops it.
@@ -172,6 +234,12 @@ func (st *Staff) OffboardSuspended(ctx context.Context, turn org.Turn, lastWord 
 	if errors.Is(err, errStranger) || err == nil && l.ended { // Enforce finishes what an order has begun, and a later release stands.
 		return nil
 	} else if err != nil {
+		return err
+	}
+	isUnlisted := func(v *view) bool { return st.self.register.Entry(v.Log.Enrolment()).Time == 0 }
+	if st.isEnrolledAnew(turn.Name) && !slices.ContainsFunc(views, isUnlisted) { // The leaver had nothing, and this may be a namesake.
+		return nil
+	} else if err := st.checkEndsKept(ctx, st.Standing(turn.Name)); err != nil {
 		return err
 	}
 	// Past its limit Offboard would file a request, which could be approved after a reinstatement.

@@ -94,7 +94,7 @@ func (d *Directory) List(skip, count int) (page []Person, total int) {
 
 // Create is Update for a new person, who is active unless edit says otherwise.
 func (d *Directory) Create(ctx context.Context, edit func(*Person) error) (Person, error) {
-	return d.change(ctx, nil, func(r *record) error {
+	return d.change(ctx, nil, d.catchUp(ctx), func(r *record) error {
 		err := edit(&r.Person)
 		r.ID = newID(r.UserName)
 		return err
@@ -104,6 +104,7 @@ func (d *Directory) Create(ctx context.Context, edit func(*Person) error) (Perso
 // Update changes a person, and returns once any suspension or reinstatement that
 // follows is confirmed. The error is edit's, a refusal, ErrUnheard or the disk's.
 func (d *Directory) Update(ctx context.Context, id string, edit func(*Person) error) (Person, error) {
+	behind := d.catchUp(ctx) // First, since it may find that the id is lost.
 	if err := d.recall(ctx, id); err != nil {
 		trial := Person{ID: id, Active: true}
 		_ = edit(&trial) // It may fail for want of what has been lost.
@@ -112,15 +113,16 @@ func (d *Directory) Update(ctx context.Context, id string, edit func(*Person) er
 		}
 		return Person{}, err
 	}
-	return d.change(ctx, &id, func(r *record) error { return edit(&r.Person) })
+	return d.change(ctx, &id, behind, func(r *record) error { return edit(&r.Person) })
 }
 
 // Delete deactivates a person, and forgets all but their user names and externalId.
 func (d *Directory) Delete(ctx context.Context, id string) error {
+	behind := d.catchUp(ctx)
 	if err := d.recall(ctx, id); err != nil {
 		return err
 	}
-	_, err := d.change(ctx, &id, func(r *record) error {
+	_, err := d.change(ctx, &id, behind, func(r *record) error {
 		r.Person, r.Deleted = Person{ID: r.ID, UserName: r.UserName}, true
 		return nil
 	})
@@ -141,8 +143,9 @@ func (d *Directory) isUnheard(id string) bool {
 	return false
 }
 
-func (d *Directory) change(ctx context.Context, id *string, edit func(*record) error) (Person, error) {
-	behind, inUse := d.catchUp(ctx), map[string]bool{}
+// change edits a record or, with no id, makes one. behind is catchUp's error.
+func (d *Directory) change(ctx context.Context, id *string, behind error, edit func(*record) error) (Person, error) {
+	inUse := map[string]bool{}
 	if behind != nil && id == nil {
 		return Person{}, unsure(behind)
 	}
@@ -190,6 +193,7 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 		return nil, err
 	}
 	d.markPending(old, r)
+	d.dateNames(old, r)
 	r.Modified = now
 	if err := d.people.save(r); err != nil {
 		return nil, err
@@ -206,7 +210,10 @@ func (d *Directory) commit(id *string, edit func(*record) error, inUse map[strin
 // markPending notes which names the hubs must hear of. To say again that someone is inactive
 // suspends nobody, so a directory that repeats its mistake does not undo an admin's reinstatement.
 func (d *Directory) markPending(old, r *record) {
-	reinstated := slices.ContainsFunc(old.Names, func(n userName) bool { return !n.Freed && n.Pending == 0 && !d.staff.IsSuspended(n.Name) })
+	reinstated := slices.ContainsFunc(old.Names, func(n userName) bool {
+		s := d.staff.Standing(n.Name)
+		return !n.Freed && !s.Suspended() && (n.Pending == 0 || s.Overruled(n.For))
+	})
 	for i, n := range r.Names {
 		pending := old.Active != r.Active
 		switch suspended := d.staff.IsSuspended(n.Name); {
@@ -220,13 +227,19 @@ func (d *Directory) markPending(old, r *record) {
 			pending = pending || !reinstated
 		}
 		if pending {
-			r.Names[i] = userName{Name: n.Name, Freed: n.Freed, FreedBy: n.FreedBy, Claim: n.Claim, Pending: d.people.changes, For: d.staff.Standing(n.Name).Number}
-			if !r.Active && !d.staff.IsSuspended(n.Name) {
-				r.Names[i].For++
-			}
+			r.Names[i] = userName{Name: n.Name, Freed: n.Freed, FreedBy: n.FreedBy, Claim: n.Claim, Outdates: n.Outdates, Pending: d.people.changes, For: d.turnFor(r, n.Name)}
 		}
 	}
 	if reinstated && !old.Active && !r.Active && !r.Deleted {
 		d.Log.Warn("an admin has reinstated a user whom the directory still calls inactive", "user", r.UserName)
 	}
+}
+
+// turnFor returns the number of the suspension that a record's state begins or ends for one of its names.
+func (d *Directory) turnFor(r *record, name string) uint32 {
+	s := d.staff.Standing(name)
+	if !r.Active && !s.Suspended() {
+		return s.Number + 1
+	}
+	return s.Number
 }

@@ -50,24 +50,12 @@ func (d *Directory) catchUp(ctx context.Context) error {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if !d.courier.level.Swap(true) {
-		d.dropOvertaken()
+	if d.courier.level.Load() {
+		return nil
 	}
-	return nil
-}
-
-// dropOvertaken forgets the pending changes of a backup, if the directory has since said otherwise.
-func (d *Directory) dropOvertaken() {
-	for place := range d.unheard {
-		r := d.people.records[place].clone()
-		for i, n := range r.Names {
-			s := d.staff.Standing(n.Name)
-			if n.Pending != 0 && n.Pending <= d.atStart && (r.Active && s.Suspended() && s.Number > n.For || !r.Active && s.Activated() && s.Number >= n.For) {
-				r.Names[i].Pending = 0
-			}
-		}
-		d.people.records[place] = r
-	}
+	err := d.reconcile()
+	d.courier.level.Store(err == nil)
+	return err
 }
 
 // deliver tells the hubs of every change that was saved before the call.
@@ -119,9 +107,9 @@ func (d *Directory) rulings() (sent []*record, rulings []admin.Ruling) {
 			if n.Pending != 0 && r.Active {
 				rulings = append(rulings, admin.Ruling{User: n.Name, Active: true})
 			} else if n.Pending != 0 && n.Freed {
-				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true})
+				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true, Turn: n.For})
 			} else if n.Pending != 0 {
-				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true, Due: now.date(d.book(&q, n.Name, now.ran+d.Grace))})
+				rulings = append(rulings, admin.Ruling{User: n.Name, Suspend: true, Turn: n.For, Due: now.date(d.book(&q, n.Name, now.ran+d.Grace))})
 			}
 		}
 	}
@@ -148,6 +136,10 @@ func (d *Directory) noteConfirmed(sent []*record) error {
 			if n.Pending = 0; !r.Active {
 				signed := d.staff.Standing(n.Name)
 				n.Turn, n.Since, n.Grace = signed.Number, now.ran, d.Grace
+				n.Done, n.DoneBy = d.staff.IsOffboarded(n.Name), d.staff.Offboardings(n.Name)+1
+				if !signed.Suspended() { // An admin has ended it already.
+					continue
+				}
 				if !n.Freed && now.date(d.book(&d.queue, n.Name, n.Since+n.Grace))-signed.Due > leastSlip {
 					d.courier.late.Store(true)
 				}

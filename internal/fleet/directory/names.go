@@ -115,9 +115,7 @@ func (d *Directory) freeUnused(r *record, wasActive bool, inUse map[string]bool)
 		case !ended && !known:
 			return question{name: n.Name, optional: true}
 		default:
-			if n.Freed = true; d.staff.IsNamed(n.Name) {
-				freed = append(freed, []org.Enrollee{admin.Nobodys(n.Name)})
-			}
+			n.Freed, freed = true, append(freed, []org.Enrollee{admin.Nobodys(n.Name)})
 		}
 	}
 	return d.staff.Name(freed...)
@@ -209,7 +207,7 @@ func (d *Directory) checkReleased(leaver *record, inUse map[string]bool) error {
 	return nil
 }
 
-// namings returns what the register must know of a record's names. Sign-on has to hear of a rename, or of a name
+// namings returns what the register must know of a record's names. Sign-on and a restored home have to hear of a rename, or of a name
 // that has changed hands, and a leaver has to be known again should these files be lost. An admin who reinstates one has to find the freed names too.
 func (d *Directory) namings(r *record) (names []org.Enrollee) {
 	for _, n := range r.Names {
@@ -219,17 +217,17 @@ func (d *Directory) namings(r *record) (names []org.Enrollee) {
 			names = append(names, admin.GivenUpBy(r.key(), n.Name))
 		}
 	}
-	if len(names) == 1 && (r.Active || r.Known == "") && !d.staff.IsNamed(names[0].Name) {
+	if len(r.Names) == 1 && len(names) == 1 && (r.Active || r.Known == "") && !d.staff.IsNamed(names[0].Name) {
 		return nil
 	}
 	return names
 }
 
-// publishNames enters those names in the register, if there are any and it may.
+// publishNames enters those names in the register, if there are any and it may. It waits for the hubs, which may know better.
 func (d *Directory) publishNames(may func() bool) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.renamed) == 0 || !may() {
+	if len(d.renamed) == 0 || !d.courier.level.Load() || !may() {
 		return nil
 	}
 	var people [][]org.Enrollee

@@ -27,7 +27,8 @@ func (d *Directory) look(ctx context.Context) {
 		d.reviseAt = 0
 	}
 	complaint := ""
-	if err := errors.Join(d.judgeNames(ctx), d.publishNames(func() bool { return true }), d.carryOut(ctx, d.plan())); err != nil && ctx.Err() == nil {
+	behind := d.catchUp(ctx)
+	if err := errors.Join(d.judgeNames(ctx), d.publishNames(func() bool { return true }), d.carryOut(ctx, d.plan(), behind)); err != nil && ctx.Err() == nil {
 		if complaint = err.Error(); complaint != d.complaint {
 			d.Log.Warn("offboarding waits", "error", err)
 		}
@@ -35,12 +36,16 @@ func (d *Directory) look(ctx context.Context) {
 	d.complaint = complaint
 }
 
-func (d *Directory) carryOut(ctx context.Context, p plan) error {
+func (d *Directory) carryOut(ctx context.Context, p plan, behind error) error {
+	hindrance := cmp.Or(d.staff.MayOffboard(1), behind)
+	if hindrance == nil && len(p.waiting) > 0 {
+		hindrance = d.staff.HearEnough(ctx)
+	}
 	d.mu.Lock()
 	var err error
 	room := d.PerHour - len(d.watch.Recent)
 	if len(p.waiting)+len(d.watch.Recent) > 0 {
-		err = d.watch.confirm(d.staff.MayOffboard(1))
+		err = d.watch.confirm(hindrance)
 	} else {
 		d.watch.sure = d.watch.Ran // Nobody's grace has been running.
 	}
@@ -133,7 +138,7 @@ func (d *Directory) lastWord(l leaver) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := d.watch.read()
-	if !d.unchanged(l) {
+	if !d.unchanged(l) || d.spares(d.people.records[l.place], l.entry) {
 		return admin.ErrReprieved
 	} else if twin := d.people.activeTwin(d.people.records[l.place]); twin != nil {
 		return fmt.Errorf("%s has the externalId of %s, who is active: run `lockbox admin reinstate` if they are one person, and `lockbox admin offboard` if not", l.Name, twin.UserName)

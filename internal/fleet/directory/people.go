@@ -61,6 +61,8 @@ type userName struct {
 	Freed bool `json:"freed,omitempty"`
 	// FreedBy is the number of the offboarding that frees a former name, or 0. Whoever is enrolled after it may be someone else.
 	FreedBy int `json:"freed_by,omitempty"`
+	// Outdates is the date before which the register's word on whose it is counts for less than this entry. It is 0 in the files of 0.4.0.
+	Outdates int64 `json:"outdates,omitempty"`
 	// Claim and Pending are numbers of changes. The latest claim has the name.
 	Claim   uint64 `json:"claim"`
 	Pending uint64 `json:"pending,omitempty"` // the change that the hubs have yet to confirm
@@ -70,6 +72,8 @@ type userName struct {
 	Since time.Duration `json:"since,omitempty"` // the stopwatch then
 	Grace time.Duration `json:"grace,omitempty"` // as it was then
 	Done  bool          `json:"done,omitempty"`  // nothing is left to offboard
+	// DoneBy is the number of the offboarding after which that holds too, whether or not a server saw it.
+	DoneBy int `json:"done_by,omitempty"`
 }
 
 func (r *record) clone() *record {
@@ -188,10 +192,8 @@ func (ps *people) save(changed ...*record) error {
 
 func (ps *people) enter(r *record) {
 	ps.records = append(ps.records, make([]*record, max(r.place+1-len(ps.records), 0))...)
-	if old := ps.records[r.place]; old != nil && !old.Deleted {
-		delete(ps.byID, old.ID)
-		delete(ps.byUserName, dossier.Fold(old.UserName))
-		ps.byExternalID[old.ExternalID] = slices.DeleteFunc(ps.byExternalID[old.ExternalID], func(place int) bool { return place == r.place })
+	if old := ps.records[r.place]; old != nil {
+		ps.unlist(old)
 	}
 	if ps.records[r.place] = r; !r.Deleted {
 		if ps.byID[r.ID], ps.byUserName[dossier.Fold(r.UserName)] = r.place, r.place; r.ExternalID != "" {
@@ -201,6 +203,20 @@ func (ps *people) enter(r *record) {
 		ps.byKnown[r.Known] = append(ps.byKnown[r.Known], r.place)
 	}
 	r.Names = slices.DeleteFunc(r.Names, func(n userName) bool { return !ps.claim(r.place, n) })
+}
+
+func (ps *people) unlist(old *record) {
+	for _, n := range old.Names {
+		delete(ps.byClaim, dossier.Fold(n.Name))
+	}
+	if old.Deleted {
+		return
+	}
+	delete(ps.byID, old.ID)
+	if ps.find(ps.byUserName, dossier.Fold(old.UserName)) == old {
+		delete(ps.byUserName, dossier.Fold(old.UserName))
+	}
+	ps.byExternalID[old.ExternalID] = slices.DeleteFunc(ps.byExternalID[old.ExternalID], func(place int) bool { return place == old.place })
 }
 
 // claim takes a name from its last holder, unless that one's claim is later. So a

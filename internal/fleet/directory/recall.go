@@ -68,7 +68,7 @@ func (d *Directory) recall(ctx context.Context, id string) error {
 	_, tag, _ := strings.Cut(id, "-")
 	name, err := d.enrolledName(tag), ErrLost
 	if name != "" && d.staff.Standing(name).Notice == nil && !d.staff.IsNamed(name) {
-		_, err = d.change(ctx, nil, func(r *record) error {
+		_, err = d.change(ctx, nil, nil, func(r *record) error {
 			if d.people.find(d.people.byClaim, dossier.Fold(name)) != nil {
 				return ErrLost
 			}

@@ -53,6 +53,11 @@ type plan struct {
 	offboarded []leaver // but not yet marked as done
 }
 
+// spares reports whether the devices under a leaver's name may be someone else's, or from a later stay.
+func (d *Directory) spares(r *record, n userName) bool {
+	return n.Done || n.Freed || n.DoneBy != 0 && d.staff.Offboardings(n.Name) >= n.DoneBy || d.staff.HasReturned(n.Name) || d.hasLostName(r, n)
+}
+
 func (d *Directory) plan() plan {
 	d.mu.Lock()
 	p, records := plan{moment: d.moment()}, slices.Collect(d.people.all)
@@ -78,7 +83,7 @@ func (d *Directory) plan() plan {
 				p.offboarded = append(p.offboarded, l)
 			case reinstated:
 				p.reinstated = append(p.reinstated, l)
-			case doubtful || n.Done || n.Freed:
+			case doubtful || d.spares(r, n):
 				p.spared = append(p.spared, l)
 			default:
 				p.waiting = append(p.waiting, l)

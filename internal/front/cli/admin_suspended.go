@@ -70,10 +70,11 @@ func (c *adminReinstateCmd) Run(ctx context.Context, e *env) (err error) {
 				e.notef("%s has been reinstated already.", user)
 			}
 		}
-		named := a.Staff.ReinstatedWith(c.Users...)
-		list = slices.DeleteFunc(list, func(s admin.Suspension) bool {
-			return !named(s.User) && (c.Since == "" || s.Since.Before(since.Truncate(time.Second)))
-		})
+		if named := a.Staff.ReinstatedWith(c.Users...); c.Since == "" {
+			list = slices.DeleteFunc(list, func(s admin.Suspension) bool { return !named(s.User) })
+		} else {
+			list = a.Staff.SuspendedSince(list, since)
+		}
 		if c.DryRun {
 			return e.listing(list, partial, suspensionColumns, func() [][]string { return suspensionRows(list) })
 		} else if err := a.Staff.MayOffboard(1); err != nil {

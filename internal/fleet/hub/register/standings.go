@@ -26,6 +26,11 @@ func (s Standing) Suspended() bool { return s.Notice != nil && s.Notice.Kind == 
 // Activated reports whether the directory, and not only an admin, has ended the suspension.
 func (s Standing) Activated() bool { return !s.Suspended() && s.Revision > 0 }
 
+// Overruled reports whether an admin has ended some turn, or a later one, and has had the last word. Zero is no turn.
+func (s Standing) Overruled(turn uint32) bool {
+	return turn != 0 && s.Number >= turn && !s.Suspended() && !s.Activated()
+}
+
 // standings are by folded name.
 type standings map[string]Standing
 
