@@ -117,7 +117,7 @@ func (p *Plan) eachUser(ctx context.Context, lib *library, byUser [][]*Outcome, 
 				return err
 			}
 			p.mu.Lock()
-			p.Partial = cmp.Or(p.Partial, found[i].partial)
+			p.Partial = cmp.Or(p.Partial, found[i].lacks())
 			p.mu.Unlock()
 		}
 		return nil

@@ -27,9 +27,10 @@ const PhraseKnown = "Whoever admitted those has the owner phrase, so the user ne
 // suspects returns what goes with a target that was lost at some time. Standbys are spared if the circle would
 // otherwise end: a time that is only too cautious must not cost a user all that the hubs keep for them.
 func (t target) suspects(since time.Time) (going, spared []circle.Device) {
-	going = t.admittedSince(since)
-	stays := func(d circle.Device) bool {
-		return d.ID != t.device.ID && !slices.ContainsFunc(going, func(other circle.Device) bool { return other.ID == d.ID })
+	loss := t.loss(since)
+	going = loss.Suspects(t.Log)
+	stays := func(d circle.Device) bool { // A rescued machine may have yet to get the files.
+		return d.ID != t.device.ID && (d.Standby || !loss.IsRescued(t.Log, d.ID)) && !slices.ContainsFunc(going, func(other circle.Device) bool { return other.ID == d.ID })
 	}
 	if slices.ContainsFunc(t.Log.Members(), stays) || slices.ContainsFunc(t.Log.Serving(), stays) {
 		return going, nil
@@ -37,10 +38,10 @@ func (t target) suspects(since time.Time) (going, spared []circle.Device) {
 	return slices.DeleteFunc(going, func(d circle.Device) bool { return t.Log.Serves(d.ID) }), t.Log.Serving()
 }
 
-const sparedStandby = "The standby was made since that time, but is NOT evicted: no device is left, and all that the hubs keep for its owner would go with it. " +
-	"Have them run `lockbox rescue` at once. If a thief may have made it and that cannot wait, `lockbox admin evict USER --standby --forgo` ends the circle, and loses those files."
+const sparedStandby = "The standby was made since that time, but is NOT evicted: no device is left that is known to have the files, and all that the hubs keep for its owner would go with it. " +
+	"Have them run `lockbox rescue` at once, if they have not. If a thief may have made it and that cannot wait, `lockbox admin evict USER --standby --forgo` ends the circle, and loses those files."
 
-func (t target) admittedSince(since time.Time) []circle.Device {
+func (t target) loss(since time.Time) standby.Loss {
 	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{t.device.ID: since}, Arrivals: t.Arrivals()}
 	loss.Arrivals.Include(t.arrivals)
 	if t.standbys != nil && t.standbys.of[t.Log.ID()] != nil {
@@ -51,7 +52,10 @@ func (t target) admittedSince(since time.Time) []circle.Device {
 			}
 		}
 	}
-	return loss.Suspects(t.Log)
+	for _, a := range t.approvals() {
+		loss.Approved = append(loss.Approved, a.Machine.Device)
+	}
+	return loss
 }
 
 // previewSince is preview for a target that goes with all that it has admitted since a time, unless that is zero.
@@ -68,7 +72,7 @@ func (t target) previewSince(since time.Time, alsoGoing []string) *Preview {
 	if len(spared) > 0 {
 		p.Warnings, p.Grave = append(p.Warnings, sparedStandby), append(p.Grave, sparedStandby)
 	}
-	p.since, p.Suspects, p.MayHaveSuspects = since, suspects, len(t.admittedSince(time.Time{})) > 0
+	p.since, p.Suspects, p.MayHaveSuspects = since, suspects, len(t.loss(time.Time{}).Suspects(t.Log)) > 0
 	for _, s := range suspects {
 		warning := suspectWarning(s.Label)
 		if s.Standby && !t.staysRescuable(alsoGoing) {

@@ -36,6 +36,12 @@ func (l lookup) failure() error {
 	return l.err
 }
 
+// lacks is partial, or else the loss of records for which no circle was found.
+func (l lookup) lacks() *Partial {
+	doubt, _ := errors.AsType[*Partial](l.err)
+	return cmp.Or(doubt, l.partial)
+}
+
 // conclude adds what follows from the absent hubs, and from having found nothing.
 func (lib *library) conclude(user string, l lookup) lookup {
 	if l.partial.couldHideACircle() && len(lib.spareEnrolments(user, l.views)) > 0 {

@@ -22,6 +22,9 @@ var ErrPending = errors.New("signed, but not yet on two hubs; the next admin com
 // ErrUnfinished means that an offboarding was cut short after it was signed.
 var ErrUnfinished = errors.New("the enrolments are ended, but some devices are NOT evicted")
 
+const forgottenDevices = "The hubs have lost their records, so this person may have devices that have been off since. " +
+	"Those are shut out when they connect, with any files that only they have."
+
 var errStranger = errors.New("nobody of that name has a device or a listed enrolment")
 
 // A Leaver is someone to offboard.
@@ -135,7 +138,10 @@ func (st *Staff) leaverOf(user string, found lookup) (*Leaver, error) {
 	default:
 		return nil, fmt.Errorf("%q: %w; check the name, or run `lockbox admin enrolments end` for one that an older Lockbox wrote", user, errStranger)
 	}
-	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Warnings: []string{}, Partial: partial}
+	l := &Leaver{User: user, Devices: []Device{}, Evictions: []Eviction{}, Warnings: []string{}, Partial: found.lacks()}
+	if l.Partial.forgetful() {
+		l.Warnings = append(l.Warnings, forgottenDevices)
+	}
 	for _, v := range views {
 		l.User, l.circles = v.User(), append(l.circles, v.Log.ID())
 		l.Devices = append(l.Devices, slices.DeleteFunc(v.devices(), func(d Device) bool { return d.State == circle.Evicted.String() })...)

@@ -220,3 +220,16 @@ func TestEnrolmentsExpire(t *testing.T) {
 		}
 	})
 }
+
+func TestAPreviewAfterALossOfDisksDoesNotRuleOutDevices(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "laptop")[0].Stop()
+		o.Pass(5 * time.Second)
+		blackout(t, o)
+		o.Pass(time.Minute)
+		l, err := o.Admin.Staff.PreviewOffboarding(t.Context(), "ann")
+		if o.Check(err); l.Partial == nil || len(l.Warnings) != 1 {
+			t.Errorf("the preview is %+v", l)
+		}
+	})
+}

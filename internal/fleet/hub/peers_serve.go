@@ -65,6 +65,8 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 		reply(p.promise(l, m))
 	case *wire.Spend:
 		reply(p.rations.count(m, time.Now()))
+	case *wire.Spent:
+		reply(p.rations.list(time.Now()))
 	case *wire.Fence:
 		l.pledge.hearEcho(m)
 	case *wire.Presence:

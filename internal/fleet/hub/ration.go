@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"lockbox/internal/base/clock"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
@@ -43,6 +44,44 @@ func (r *rations) count(m *wire.Spend, now time.Time) wire.Message {
 	}
 	r.spent[m.Account] = spent
 	return &wire.Done{}
+}
+
+// list returns the last hour's.
+func (r *rations) list(now time.Time) *wire.Spent {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all := &wire.Spent{}
+	for account, spent := range r.spent {
+		for removal, at := range spent {
+			if age := now.Sub(at); age < time.Hour {
+				all.Charges = append(all.Charges, wire.Charge{Account: account, Removal: removal, Age: age})
+			}
+		}
+	}
+	return all
+}
+
+// pull adds another hub's count. Without that, hubs that restart in turn would forget an hour between them.
+func (r *rations) pull(ctx context.Context, peer *wire.Caller) error {
+	if peer.Before6() {
+		return nil
+	}
+	theirs, err := wire.Call[wire.Spent](ctx, peer, &wire.Spent{})
+	if err != nil {
+		return err
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.spent == nil {
+		r.spent = map[org.Key]map[wire.Removal]time.Time{}
+	}
+	for _, c := range theirs.Charges {
+		if r.spent[c.Account] == nil {
+			r.spent[c.Account] = map[wire.Removal]time.Time{}
+		}
+		r.spent[c.Account][c.Removal] = clock.Latest(r.spent[c.Account][c.Removal], time.Now().Add(-max(c.Age, 0)))
+	}
+	return nil
 }
 
 // spend returns nil if one of an account's counting hubs agrees, and none refuses.

@@ -276,3 +276,20 @@ func TestAnExpiredKeysRefillSaysWhatItDelivered(t *testing.T) {
 		wantEvictions(t, eye.Admin, 1)
 	})
 }
+
+func TestAHelpdesksCountOutlastsRestartsInTurn(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		all, desk := laptops(o, 6), appoint(t, o, "desk", org.Helpdesk, 2*time.Hour)
+		o.Hubs[0].Stop()
+		o.Pass(10 * time.Second)
+		for _, d := range all[:5] {
+			o.Check(desk.call(t, 1, desk.eviction(d)))
+		}
+		for _, h := range o.Hubs {
+			h.Stop()
+			h.Start()
+			o.Pass(10 * time.Second)
+		}
+		wantRefused(t, desk.call(t, 0, desk.eviction(all[5])), "limit of 5")
+	})
+}

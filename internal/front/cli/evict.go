@@ -37,6 +37,7 @@ func (c *evictCmd) Run(ctx context.Context, e *env, client *api.Client) (err err
 	if err != nil {
 		return err
 	}
+	d.FetchLog(ctx)
 	l, err := listen(cfg.Home, d)
 	if err != nil {
 		return errors.Join(err, d.Close())

@@ -24,6 +24,8 @@ type Loss struct {
 	Lodged map[circle.DeviceID]time.Time
 	// Arrivals are the word of the hubs, and of the device that asks. Only hubs of 0.4.0 and earlier give none for a join.
 	Arrivals circle.Arrivals
+	// Approved are the machines whose rescue the helpdesk has approved. They are the owner's, whichever standby let them in.
+	Approved []circle.DeviceID
 }
 
 // Suspects returns the Admitted keys that have yet to be evicted. Those that left are among them, since a leave voids nothing.
@@ -37,9 +39,22 @@ func (l Loss) Admitted(log *circle.Log) (found []circle.Device) {
 	for lost, since := range l.Since {
 		found = append(found, log.AdmittedSince(lost, func(join *circle.Record) bool { return l.late(log, join, since) })...)
 	}
-	found = slices.DeleteFunc(found, func(d circle.Device) bool { _, lost := l.Since[d.ID]; return lost })
+	found = slices.DeleteFunc(found, func(d circle.Device) bool { _, lost := l.Since[d.ID]; return lost || l.IsRescued(log, d.ID) })
 	slices.SortFunc(found, func(a, b circle.Device) int { return circle.Compare(a.ID, b.ID) })
 	return slices.CompactFunc(found, func(a, b circle.Device) bool { return a.ID == b.ID })
+}
+
+// IsRescued reports whether a key came in by an Approved machine's rescue, and by way of no lost device since.
+func (l Loss) IsRescued(log *circle.Log, id circle.DeviceID) bool {
+	for _, join := range log.Lineage(id) {
+		sponsor, _ := log.Device(join.Member)
+		if _, lost := l.Since[join.Member]; lost {
+			return false
+		} else if sponsor.Standby && slices.Contains(l.Approved, join.Subject) {
+			return true
+		}
+	}
+	return false
 }
 
 // late takes a join for an early one only if a witness had it in time, since a thief dates his own records.

@@ -175,6 +175,17 @@ func (c *contacts) arrivals(log *circle.Log, now time.Time) circle.Arrivals {
 	return all
 }
 
+// include takes a hub's word on when some joins came, where that is earlier.
+func (c *contacts) include(told circle.Arrivals) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for id, at := range told {
+		if own := c.joins[id.String()]; at > 0 && (own == 0 || at < own) {
+			c.joins[id.String()], c.dirty = at, true
+		}
+	}
+}
+
 func (c *contacts) hubHas(log *circle.Log) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

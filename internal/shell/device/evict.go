@@ -60,6 +60,7 @@ func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time
 		return EvictionPlan{}, err
 	}
 	o.gather(ctx)
+	confirmed := o.logIsConfirmed(ctx)
 	s := o.d.Status()
 	p := EvictionPlan{Hub: s.HubConnected, LastWrite: o.lastWrite(target)}
 	if p.Ignored = o.d.observe(s.Log, s.Status)[target.String()].Ignored; target == o.d.id {
@@ -68,6 +69,9 @@ func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time
 	var known bool
 	if p.Target, known = s.Log.Device(target); !known {
 		return p, fmt.Errorf("the log has no device %s: `lockbox devices` lists them", target)
+	}
+	if !confirmed && target != o.d.id && p.Target.State != circle.Evicted {
+		p.add("%s", unconfirmedLog)
 	}
 	p.Reached = len(slices.DeleteFunc(o.d.Online(), func(id circle.DeviceID) bool { return id == target }))
 	p.Suspects, _ = o.suspects(ctx, s.Log, target, since)

@@ -93,4 +93,7 @@ func TestMembersAreNotToldOfAUnitsScratch(t *testing.T) {
 	if plan, err := b.Owner().PlanEviction(b.ctx(), a.ID()); err != nil || plan.Ignored != 1 {
 		t.Errorf("an eviction warns of %d ignored files, %v", plan.Ignored, err)
 	}
+	if told := a.condition().Ignored; told != 1 {
+		t.Errorf("admins are told of %d", told)
+	}
 }

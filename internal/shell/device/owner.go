@@ -45,6 +45,8 @@ type Change struct {
 // Owner signs the changes of membership that a device's owner asks for, and sees them
 // spread. It is safe for concurrent use.
 type Owner struct {
+	fetched atomic.Bool // FetchLog has had the hubs' log
+
 	d *Device
 	// keyDestroyed is closed once a device that left has erased its signing key.
 	// From then on, leave says who had its leave.

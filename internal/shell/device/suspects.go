@@ -1,12 +1,15 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/share"
 	"lockbox/internal/rules/standby"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // suspects returns the keys other than this device's that go with one which was lost at some time, if that is given.
@@ -17,6 +20,13 @@ func (o *Owner) suspects(ctx context.Context, log *circle.Log, lost circle.Devic
 	}
 	word, _ := o.d.keepersWord()
 	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word), Arrivals: o.arrivals(ctx, log)}
+	for _, held := range cmp.Or(word, &wire.Standbys{}).Held {
+		for _, rescue := range held.Rescues {
+			if approval, _, err := share.OpenApproval(rescue.Approval); err == nil {
+				loss.Approved = append(loss.Approved, approval.Machine.Device)
+			}
+		}
+	}
 	suspects := slices.DeleteFunc(loss.Suspects(log), func(d circle.Device) bool { return d.ID == o.d.id })
 	phraseKnown = standby.PhraseKnown(log, suspects)
 	going := []circle.DeviceID{lost}

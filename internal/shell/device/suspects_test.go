@@ -2,10 +2,12 @@ package device
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/fleet/admin"
 )
 
 // admitBackdated has a thief, who has a device and the phrase, admit a machine with both clocks a day behind.
@@ -58,4 +60,55 @@ func TestAnOwnerEvictsABackdatedJoin(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStoppedDeviceEvictsOnTheHubsLogOrWarns(t *testing.T) {
+	for name, inReach := range map[string]bool{"with hubs in reach": true, "with none": false} {
+		t.Run(name, func(t *testing.T) {
+			onCampus(t, 2, func(c *campus) {
+				laptop, desktop := c.nodes[0], c.nodes[1].down()
+				tablet := c.add().join(laptop, "tablet", false)
+				time.Sleep(time.Minute)
+				lost := time.Now()
+				laptop.down()
+				time.Sleep(time.Minute)
+				c.drop(func(from, to netip.AddrPort, _ bool) bool { return !inReach && (c.isHub(from) || c.isHub(to)) })
+				d := must.Get(OpenOffline(desktop.cfg))
+				defer d.Close()
+				d.FetchLog(desktop.ctx())
+				plan := must.Get(d.Owner().PlanLoss(desktop.ctx(), laptop.ID(), lost))
+				must.Get(d.Owner().EvictLost(desktop.ctx(), laptop.ID(), lost, desktop.phrase))
+				if d.Log().Live(tablet.ID()) != inReach || slices.Contains(plan.Warnings, unconfirmedLog) == inReach {
+					c.t.Errorf("the members are %v, after the warnings %q", d.Log().Members(), plan.Warnings)
+				}
+			})
+		})
+	}
+}
+
+func TestARepeatedEvictionSparesARescuedMachine(t *testing.T) {
+	onCampus(t, 1, func(c *campus) {
+		laptop, fresh, cautious := c.nodes[0], c.add(), time.Now()
+		time.Sleep(time.Minute)
+		c.allowRescues(true)
+		laptop.standbyOn()
+		time.Sleep(time.Minute)
+		laptop.down()
+		evict := func() []admin.Eviction {
+			p := must.Get(c.helpdesk.Evictor.Identify(fresh.ctx(), admin.Clue{User: "user", Device: laptop.ID().String(), Since: cautious}))
+			must.Get(c.helpdesk.Evictor.EvictShown(fresh.ctx(), p))
+			return must.Get(c.helpdesk.Evictor.EvictSuspects(fresh.ctx(), p))
+		}
+		evict()
+		fresh.rescuedBy(c.rescue(laptop))
+		fresh.awaitRescuable()
+		if also := evict(); len(also) > 0 {
+			c.t.Errorf("the helpdesk's repeat evicts %+v", also)
+		}
+		phone := c.add().join(fresh, "phone", false)
+		phone.awaitRescuable()
+		if must.Get(phone.Owner().EvictLost(phone.ctx(), laptop.ID(), cautious, phone.phrase)); !phone.Log().Live(fresh.ID()) {
+			c.t.Error("the owner's evicts the machine")
+		}
+	})
 }

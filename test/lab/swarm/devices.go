@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -76,6 +77,9 @@ func (r *Run) hasAttached(circle int) bool {
 
 func evict(ctx context.Context, a *admin.Admin, circle int) (accepted bool) {
 	e, err := a.Evictor.Evict(ctx, user(circle), stolen)
+	if err != nil {
+		slog.Warn("an eviction failed", "user", user(circle), "err", err)
+	}
 	return err == nil && e.State != admin.Pending
 }
 

@@ -81,11 +81,19 @@ func (l *lists) isRetired(h org.Hub) bool {
 		return true
 	}
 	missed := l.missed()
-	return missed != nil && !missed.IsHub(h.Key) && !slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return slices.ContainsFunc(n.Added, h.Is) })
+	return missed != nil && !missed.IsHub(h.Key) &&
+		!slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return n.List.Serial >= missed.Serial && slices.ContainsFunc(n.Added, h.Is) })
 }
 
-// missed returns the newest list of 0.1.0's, if the changes began from an earlier one. Their
-// home was restored from a backup then, and that list is all that tells of the removals since.
+// dropsUnexplained reports whether a list of no known change lacks a hub that an earlier change has added, and none has removed.
+func (l *lists) dropsUnexplained(list *org.HubList) bool {
+	dropped := func(h org.Hub) bool { return !list.IsHub(h.Key) && !l.isRetired(h) }
+	return !l.made[string(list.Marshal())] &&
+		slices.ContainsFunc(l.changes, func(n *org.Notice) bool { return n.List.Serial < list.Serial && slices.ContainsFunc(n.Added, dropped) })
+}
+
+// missed returns the newest list that no known change has made, unless it is from before them all. Its notice has been
+// lost, or 0.1.0 wrote none. A home that was restored from a backup then has only that list to tell of the removals since.
 func (l *lists) missed() (newest *org.HubList) {
 	for _, list := range l.bare {
 		if len(l.changes) > 0 && list.Serial >= l.changes[0].List.Serial && (newest == nil || list.Replaces(newest)) {
@@ -140,10 +148,10 @@ func (r *Register) Admins() []*org.Cert {
 	})
 }
 
-// Note enters a list's revocations, rotations and admins, whatever its serial. Save makes them durable.
+// Note enters a list's revocations, rotations, admins and removed hubs, whatever its serial. Save makes them durable.
 func (r *Register) Note(list *org.HubList) {
 	r.mu.RLock()
-	news := list.Descends(r.authority.newest) && (!r.authority.isCurrent(list) ||
+	news := list.Descends(r.authority.newest) && (!r.authority.isCurrent(list) || r.lists.dropsUnexplained(list) ||
 		slices.ContainsFunc(list.Revoked, func(k org.Key) bool { return !r.lists.revoked[k] }) ||
 		slices.ContainsFunc(list.Admins, func(id org.CertID) bool { return !r.authority.appointed[id] }))
 	r.mu.RUnlock()

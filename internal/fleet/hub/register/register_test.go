@@ -84,3 +84,20 @@ func TestARemovalThatLeftNoNoticeOutlastsARestoredRoot(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoredRootDoesNotAddBackAHubThatALaterListLacks(t *testing.T) {
+	root := org.NewKey()
+	kept, removed := org.Hub{Addr: "kept:1", Key: org.KeyOf(org.NewKey())}, org.Hub{Addr: "removed:1", Key: org.KeyOf(org.NewKey())}
+	list := func(serial uint64, hubs ...org.Hub) *org.HubList {
+		return must.Get(org.HubList{Org: "Example", Serial: serial, Hubs: hubs}.Sign(root))
+	}
+	r := must.Get(Open(disk.Dir(t.TempDir()), org.KeyOf(root)))
+	must.Get(0, r.Take(org.Statement{Kind: org.Relisted, Added: []org.Hub{removed}}.SignAsRoot(list(2, kept, removed), root)))
+	r.Note(list(3, kept)) // The notice of that change has been lost.
+	must.Get(0, r.Take(org.Statement{Kind: org.Relisted}.SignAsRoot(list(4, kept), root)))
+	for _, last := range []*org.HubList{list(3, kept), list(4, kept)} {
+		if amended, differs := r.Amend(last); differs || r.Allows(list(5, kept, removed)) {
+			t.Errorf("list %d is amended to %v", last.Serial, amended.Hubs)
+		}
+	}
+}

@@ -66,6 +66,7 @@ var kinds = []Message{
 	&Lodge{}, &Rescue{}, &Awaiting{}, &Rescued{}, &ListRescues{}, &Rescues{}, &ApproveRescue{}, &ListStandbys{}, &Standbys{},
 	&Clock{},
 	&AskArrivals{}, &Arrivals{},
+	&Spent{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

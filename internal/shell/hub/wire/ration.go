@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
@@ -25,6 +26,20 @@ type Spend struct {
 	Account  org.Key
 	Limit    int
 	Trial    bool // the admin only asks whether they would pass
+}
+
+// Spent, empty, is a hub's call for the removals that another has counted in the last hour. It also answers that.
+type Spent struct {
+	_       struct{} `cbor:",toarray"`
+	Charges []Charge
+}
+
+// A Charge is one removal on one account.
+type Charge struct {
+	_       struct{} `cbor:",toarray"`
+	Account org.Key
+	Removal Removal
+	Age     time.Duration // so that the hubs' clocks need not agree
 }
 
 // A Receipt is a hub's word that it has taken a record or a notice. With it, a limited
