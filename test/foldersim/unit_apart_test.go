@@ -1,6 +1,8 @@
 package foldersim
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"maps"
@@ -27,6 +29,11 @@ func (s *schedule) command(d *device, words ...string) error {
 			res, err = d.files.Put(s.ctx, words[1], strings.NewReader(strings.Join(words[2:], " ")), files.PutOptions{})
 		case "mv":
 			res, err = d.files.Rename(s.ctx, words[1], words[2], files.RenameOptions{})
+		case "stage", "look": // as git writes an index
+			lock, index := words[1]+"/index.lock", gitIndex(100+len(words[2]), words[0][0])
+			if _, err = d.files.Put(s.ctx, lock, bytes.NewReader(index), files.PutOptions{}); err == nil {
+				res, err = d.files.Rename(s.ctx, lock, words[1]+"/index", files.RenameOptions{})
+			}
 		case "hide":
 			res, err = d.files.SetAttrs(s.ctx, words[1], files.Attrs{Mode: new(uint32(0o600))})
 		case "rm":
@@ -323,4 +330,12 @@ func TestLateSavesThatComeOneByOneAreNotCopiedOneByOne(t *testing.T) {
 			}
 		}
 	})
+}
+
+// gitIndex returns an index of at least 40 bytes, whose meaning is its size. A look changes its checksum.
+func gitIndex(size int, checksum byte) []byte {
+	const header, sumSize = "DIRC\x00\x00\x00\x02\x00\x00\x00\x00link", 20
+	body := size - len(header) - 4 - sumSize
+	index := binary.BigEndian.AppendUint32([]byte(header), uint32(body))
+	return slices.Concat(index, bytesOf(int64(body)), bytes.Repeat([]byte{checksum}, sumSize))
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lockbox/internal/base/text"
-	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/shell/device"
 	"lockbox/internal/shell/files"
@@ -37,7 +36,7 @@ func (s *writer) undo(r *http.Request) (result files.Result, err error) {
 	// A device that has not heard may have taken changes after the eviction, so such
 	// a time is a mistake only if it finds none.
 	found := slices.ContainsFunc(result.Undone, func(step folder.Undone) bool { return step.Action != folder.Unsure })
-	if at := evictedAt(s.device.Log(), author); err == nil && !found && !at.IsZero() && since.After(at.Add(time.Second)) {
+	if at := s.device.Log().EvictedAt(author.ID); err == nil && !found && !at.IsZero() && since.After(at.Add(time.Second)) {
 		err = badRequest("nothing was undone: %s is after the eviction of %s, at %s; give the time when you last had it",
 			text.Time(since), text.Safe(author.Name), text.Time(at.In(since.Location())))
 	}
@@ -121,16 +120,6 @@ func (s *writer) gatherHistory(ctx context.Context) {
 	if s.device.Replica().Status().CacheSize > 0 {
 		s.company.gather(ctx)
 	}
-}
-
-// evictedAt returns the date of an evicted device's last eviction, if it has one.
-func evictedAt(log *circle.Log, d circle.Device) (at time.Time) {
-	for _, r := range log.Records() {
-		if d.State == circle.Evicted && r.Kind == circle.Evict && r.Subject == d.ID && r.Date().After(at) {
-			at = r.Date()
-		}
-	}
-	return at
 }
 
 // report adds an undo's steps to a change.

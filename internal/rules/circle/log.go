@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"lockbox/internal/rules/org"
 )
@@ -165,4 +166,17 @@ func (l *Log) Enrolment() *org.Cert {
 		return nil
 	}
 	return l.nodes[0].Cert
+}
+
+// EvictedAt returns the date of an evicted device's last eviction, or the zero time.
+func (l *Log) EvictedAt(id DeviceID) (at time.Time) {
+	if d, _ := l.Device(id); d.State != Evicted {
+		return at
+	}
+	for _, r := range l.Records() {
+		if r.Kind == Evict && r.Subject == id && r.Date().After(at) {
+			at = r.Date()
+		}
+	}
+	return at
 }

@@ -56,6 +56,16 @@ func (t *records) undosOf(device circle.DeviceID) (undos []pastUndo) {
 	return undos
 }
 
+// ForgottenUndo returns from what time this device has undone another's changes, and when, if it knows that only from a peer.
+func (t *records) ForgottenUndo(device circle.DeviceID) (since, at int64, found bool) {
+	for _, u := range t.undosOf(device) {
+		if u.by == t.hooks.Self && t.hooks.Returned != nil && t.hooks.Returned(u.record) {
+			return u.Since, u.at, true
+		}
+	}
+	return 0, 0, false
+}
+
 // UndoRecords returns the strikes that tell of those, for some devices. Checkpoints must keep them.
 func (t *records) UndoRecords(devices []circle.Device) (dots causal.Set) {
 	for i := range devices {

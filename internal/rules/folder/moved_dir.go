@@ -214,7 +214,7 @@ func (r *refilling) gather(d *dir, whole bool) {
 			case byEnd && v.by.order > r.deletion.Order, gone.Has(v.Dot), r.cameBack(v.object()):
 			case r.t.Kept.Has(v.Dot):
 				r.unsettled = true
-			case r.isMover() || r.t.isHeld(v):
+			case r.isMover() || r.t.canGiveAgain(v):
 				r.had = append(r.had, v)
 			}
 		}
@@ -224,7 +224,7 @@ func (r *refilling) gather(d *dir, whole bool) {
 			r.gather(sub, whole || u != nil)
 		}
 	}
-	if u != nil && u.stamped() && !whole && !r.isSealed(u, r.had[first:]) {
+	if u != nil && u.stamped() && !whole && !r.isWhole(u, r.had[first:]) {
 		r.leftOut = true
 		r.had = slices.DeleteFunc(r.had[:first], func(v *Version) bool { return v.Kind == Dir && v.Dir == d.id })
 	}
@@ -237,24 +237,10 @@ func (r *refilling) cameBack(o object) bool {
 	})
 }
 
-func (t *records) isHeld(v *Version) bool {
-	return v.Role != Edit || !v.Content.Stored() || t.hooks.Held == nil || t.hooks.Held(v.Dot)
-}
-
-// isSealed reports whether some versions of u match its last seal before the cut. With no sum, only the mover and the deleters can tell.
-func (r *refilling) isSealed(u *unitDir, versions []*Version) bool {
-	var latest uint64
-	var seal unit.Seal
-	for _, v := range slices.Concat(versions, r.t.pastOf(object{id: u.top.id})) {
-		s, ok := v.stampIn(u)
-		if last := s.Line.End().Last; ok && v.Order < r.cut && (last > latest || last == latest && !seal.Known) {
-			latest, seal = last, v.seal(&s)
-		}
-	}
-	if !seal.Known {
-		return r.isMover() || r.deleters[r.t.hooks.Self]
-	}
-	return newSumming(u.top.id, slices.Concat(versions, r.versionsIn(u.top.self[:]))...).matches(seal.Sum)
+// canGiveAgain reports whether v's content is here, or has been synced and is still held. What a deleter saved
+// and deleted while it was apart has never been sent, so only that device can bring it back.
+func (t *records) canGiveAgain(v *Version) bool {
+	return v.Role != Edit || !t.lacksContent(v) || t.hooks.Synced(v.Dot) && t.hooks.Held(v.Dot)
 }
 
 // putBack drafts what has been gathered, and a version of top that says that all is done. With always, even if there was nothing to do.

@@ -61,19 +61,17 @@ func (t *Tree) movesARefill(later, earlier *Version) bool {
 // contestWith is given all the versions of a directory.
 func (t *Tree) contestWith(move *Version, all []*Version) contest {
 	c := contest{winner: move, deleters: map[circle.DeviceID]bool{}}
-	moved := t.Ancestors(causal.SetOf(move.Dot))
+	moved := t.lineOf(move)
 	for _, v := range all {
-		line := t.Ancestors(causal.SetOf(v.Dot))
-		if line.Add(v.Dot); line.Has(move.Dot) {
+		// Only a common version tells that the deletion is of what was moved. A restored directory has none.
+		line := t.lineOf(v)
+		if line.Has(move.Dot) || len(line.Intersect(moved)) == 0 {
 			continue
 		}
 		for _, by := range t.deletionsOf(v) {
-			// The mover has not had what comes later. Elsewhere only a common version tells that the deletion is of what was moved.
-			apart := by.Order > move.Order
-			if !t.wroteHere(move) {
-				apart = len(line.Intersect(moved)) > 0
-			}
-			if apart && by.Author != move.Author {
+			knewOfMove := slices.ContainsFunc(by.Replaces, func(ref causal.Ref) bool { return ref.Dot == move.Dot })
+			moverKnew := t.wroteHere(move) && by.Order < move.Order
+			if !knewOfMove && !moverKnew && by.Author != move.Author {
 				c.deletions = append(c.deletions, by)
 				c.deleters[by.Author], c.lastDeletion = true, max(c.lastDeletion, by.Order)
 			}
@@ -83,6 +81,17 @@ func (t *Tree) contestWith(move *Version, all []*Version) contest {
 		return btoi(b.Author == t.hooks.Self) - btoi(a.Author == t.hooks.Self)
 	})
 	return c
+}
+
+// lineOf returns v and all that it is known to come from, forgotten or not.
+func (t *records) lineOf(v *Version) causal.Set {
+	line := t.Ancestors(causal.SetOf(v.Dot)).Union(causal.SetOf(v.Dot))
+	for old := range t.Each(slices.Clone(line)) {
+		for _, ref := range old.Replaces {
+			line.Add(ref.Dot)
+		}
+	}
+	return line
 }
 
 // wroteHere reports whether v's Order tells what its author had. It does not if v has come back from a peer.

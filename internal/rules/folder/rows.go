@@ -31,6 +31,7 @@ const (
 	broughtRows   = 'R' // file id: the carriers by which its versions have been brought back
 	endedRows     = 'E' // the original's dot and check: what has replaced it, while it has echoes
 	heirRows      = 'H' // file id: the dot of a version that has absorbed it
+	droppedRows   = 'D' // directory id: the lifetimes of the deleted entries that have left history
 	undoRows      = 'z' // device id, that of an undo's author: its pastUndo
 )
 

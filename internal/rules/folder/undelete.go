@@ -54,6 +54,7 @@ func (p *Plan) undelete(top group) error {
 		}
 	}
 	u.sweep = u.log.EndingAt(u.end, known, pace)
+	u.tellOfGaps(u.top)
 	if to, names := p.t.remadeAbove(u.top.home()); to != nil {
 		u.asOneChange(func() { u.reviveBelow(to, names) })
 	} else {

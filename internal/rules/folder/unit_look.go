@@ -74,6 +74,18 @@ func (t *Tree) wasSpareLook(v *Version) bool {
 	}), v)
 }
 
+// restatesLook reports whether v only says a look again, as restateLooks has it do. unknown says that history can no longer tell.
+func (t *records) restatesLook(v *Version) (restates, unknown bool) {
+	if !v.InUnit() || !unit.MayBeLook(v.Name) || len(v.Replaces) != 1 {
+		return false, false
+	}
+	old := t.Named(v.Replaces[0])
+	if old == nil || old.Kind == Stub {
+		return false, true
+	}
+	return old.isLook() && old.body() == v.body(), false
+}
+
 func (t *records) lacksContent(v *Version) bool {
 	return v.Content.Stored() && t.hooks.Here != nil && !t.hooks.Here(v.Dot)
 }

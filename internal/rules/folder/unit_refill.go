@@ -39,7 +39,7 @@ func (r *refilling) refillChanged(u *unitDir) {
 		return
 	}
 	r.eachPast(u.top, func(v *Version) {
-		if took(v) && !v.IsNote() && t.isHeld(v) {
+		if took(v) && !v.IsNote() && t.canGiveAgain(v) {
 			r.had = append(r.had, v)
 		}
 	})

@@ -63,3 +63,20 @@ func TestAMovedUnitIsRefilledOnlyByADeviceThatHasAllOfIt(t *testing.T) {
 	meet(a, b)
 	a.want(want...)
 }
+
+func TestARefillNeedsNoSealOfALastDeletion(t *testing.T) {
+	a, b := sharedRepository(t, 3)
+	a.stamping(func(p *Plan) error { return p.Rename(".git", "moved.app", RenameOptions{}) })
+	b.putStamped(".git/packed-refs")
+	b.stamping(func(p *Plan) error { return p.Remove(".git/1", false) })
+	top := b.stat(".git").Dir
+	b.stamping(func(p *Plan) error { return p.Remove(".git", true) })
+	for _, note := range b.pastOf(object{id: top}) {
+		b.Expire(note)
+	}
+	b.pull(a)
+	b.refill()
+	if got := b.listing(); len(got) != 4 {
+		t.Errorf("the deleter has %q", got)
+	}
+}

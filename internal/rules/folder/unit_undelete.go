@@ -45,13 +45,18 @@ func (u *undeletion) savesAround(g group, name string) *sweep.Log {
 	return nil
 }
 
-// logSave notes a save of v under a name in g.
+// logSave notes a save of v under a name in g. A look is none. Nor is its restatement, which is written
+// along with the unit's next change and in the name of that change's program, though that may only delete.
 func (u *undeletion) logSave(g group, name string, v *Version, c sweep.Change) {
-	u.log.Saved(c)
+	restates, unknown := u.t.restatesLook(v)
+	if v.isLook() || restates {
+		return
+	}
+	if !unknown {
+		u.log.Saved(c)
+	}
 	if saves := u.savesAround(g, name); saves != nil {
-		if s, _ := v.stamp(); s.Role != unit.Look {
-			saves.Saved(c)
-		}
+		saves.Saved(c)
 	}
 }
 

@@ -197,6 +197,9 @@ type Sweep struct {
 	from, to int64
 }
 
+// Began returns the time of its first deletion, by its author's clock.
+func (s *Sweep) Began() int64 { return s.from }
+
 // Has reports whether a deletion is part of s.
 func (s *Sweep) Has(c Change) bool {
 	return s.ops[c.operation()] && s.from <= c.Time && c.Time <= s.to

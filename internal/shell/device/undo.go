@@ -78,8 +78,10 @@ type Undoer struct {
 	logger  *slog.Logger
 	added   chan struct{}
 
-	mu    turn // held while an undo runs
-	list  []openUndo
+	mu   turn // held while an undo runs
+	list []openUndo
+	// own has this device's undos of itself, which end the undos that it had made meanwhile.
+	own   []openUndo
 	shown map[circle.DeviceID]shownList
 
 	late atomic.Pointer[[]LateUndo]
@@ -125,6 +127,7 @@ func (x *Undoer) Undo(ctx context.Context, author circle.DeviceID, since time.Ti
 	delete(x.shown, author)
 	if author == x.replica.Self() { // That takes back its undos too, and leaves no record of it.
 		x.list = slices.DeleteFunc(x.list, func(u openUndo) bool { return !u.Asked.Before(since) })
+		x.own = append(x.own, openUndo{LateUndo: LateUndo{Device: author, Since: since}, Asked: x.replica.Now()})
 		return result, x.save()
 	} else if !x.isEvicted(author) {
 		return result, nil
@@ -189,10 +192,11 @@ func (x *Undoer) tag(data []byte) []byte {
 
 func (x *Undoer) save() error {
 	x.publish()
-	if len(x.list) == 0 {
+	all := slices.Concat(x.list, x.own)
+	if len(all) == 0 {
 		return disk.Remove(x.disk, undosFile)
 	}
-	data, err := json.Marshal(x.list)
+	data, err := json.Marshal(all)
 	if err != nil {
 		return err
 	}
@@ -213,4 +217,7 @@ func (x *Undoer) load() {
 			x.list[i].Asked = x.replica.Now()
 		}
 	}
+	isOwn := func(u openUndo) bool { return u.Device == x.replica.Self() }
+	x.own = slices.DeleteFunc(slices.Clone(x.list), func(u openUndo) bool { return !isOwn(u) })
+	x.list = slices.DeleteFunc(x.list, isOwn)
 }

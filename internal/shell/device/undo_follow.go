@@ -46,7 +46,7 @@ func (x *Undoer) follow(ctx context.Context) {
 		var retry <-chan time.Time
 		if open {
 			retry = time.After(time.Until(tryAt))
-		} else {
+		} else if len(x.evicted()) == 0 { // Otherwise a peer may yet tell of an undo that this home has forgotten.
 			progressed = nil
 		}
 		select {
@@ -100,6 +100,9 @@ func (x *Undoer) review(again bool) (due []circle.DeviceID, open bool, err error
 	n := len(x.list)
 	x.list = slices.DeleteFunc(x.list, func(u openUndo) bool { return !x.isEvicted(u.Device) || x.isTakenBack(u.Device) })
 	changed := len(x.list) < n
+	for _, id := range x.evicted() {
+		changed = x.recall(id) || changed
+	}
 	for i := range x.list {
 		u := &x.list[i]
 		if err := x.replica.View(func(t *folder.Tree) { u.weighed = !t.TakeNewsOf(u.Device) && u.weighed }); err != nil {
@@ -121,6 +124,34 @@ func (x *Undoer) review(again bool) (due []circle.DeviceID, open bool, err error
 		err = x.save()
 	}
 	return due, len(x.list) > 0, err
+}
+
+func (x *Undoer) evicted() (ids []circle.DeviceID) {
+	for _, d := range x.replica.Log().Devices() {
+		if d.State == circle.Evicted {
+			ids = append(ids, d.ID)
+		}
+	}
+	return ids
+}
+
+// recall opens again the undo of an evicted device that this one had made before its home was put back, and reports whether it has.
+// One from before the eviction was never open.
+func (x *Undoer) recall(id circle.DeviceID) bool {
+	var since, at int64
+	var found bool
+	_ = x.replica.View(func(t *folder.Tree) { since, at, found = t.ForgottenUndo(id) }) // A replica that has stopped has none.
+	if !found {
+		return false
+	}
+	open := openUndo{LateUndo: LateUndo{Device: id, Since: time.Unix(0, since)}, Asked: time.Unix(0, at)}
+	covers := func(u openUndo) bool { return u.Device == id && !u.Since.After(open.Since) }
+	ends := func(own openUndo) bool { return !own.Since.After(open.Asked) && own.Asked.After(open.Asked) }
+	if slices.ContainsFunc(x.list, covers) || slices.ContainsFunc(x.own, ends) || open.Asked.Before(x.replica.Log().EvictedAt(id)) || x.isTakenBack(id) {
+		return false
+	}
+	x.list = append(slices.DeleteFunc(x.list, func(u openUndo) bool { return u.Device == id }), open)
+	return true
 }
 
 func (x *Undoer) isTakenBack(device circle.DeviceID) (yes bool) {

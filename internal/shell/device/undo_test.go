@@ -145,3 +145,33 @@ func TestAnUndoThatIsUndoneDoesNotGoOn(t *testing.T) {
 		owner.reads("report", "final")
 	}
 }
+
+func TestAHomeThatIsPutBackGoesOnWithItsUndo(t *testing.T) {
+	for name, early := range map[string]string{"that had found something": "early", "that had found nothing yet": ""} {
+		t.Run(name, func(t *testing.T) {
+			nodes := newCircle(t, "owner", "thief", "witness", "member")
+			owner, thief, witness, member := nodes[0], nodes[1], nodes[2], nodes[3]
+			owner.put("report", "good", replica.All)
+			backup := owner.down().backUp()
+			owner.up()
+			id, since := thief.replica.Self(), time.Now()
+			if early != "" {
+				thief.put("report", early, replica.All)
+			}
+			owner.down()
+			witness.down()
+			thief.put("report", "late", replica.Synced)
+			thief.down()
+			member.down()
+			witness.up()
+			owner.up().evict(thief)
+			owner.undo(id, since)
+			owner.put("after", "the undo", replica.Synced)
+			owner.down()
+			backup.up().reads("after", "the undo")
+			member.up()
+			backup.awaitLateUndo("has dealt with the late change", func(u LateUndo) bool { return u.Restored.Count+u.Unapproved.Count > 0 })
+			backup.reads("report", "good")
+		})
+	}
+}
