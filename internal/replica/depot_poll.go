@@ -31,6 +31,11 @@ type polling struct {
 	// census is the number of the last that is sent even with every member in reach, since a removed device may have deposited.
 	census   uint64
 	censusAt time.Time
+	// censused has the headers that the depot had as that began, and passedOn those of the last that every keeper answered.
+	censused, passedOn causal.Set
+	// awaited is the last that a command has waited for, and awaitedAt when.
+	awaited   uint64
+	awaitedAt time.Time
 }
 
 // TakesPolls says that the depot is of a release that does. Call it before Next.
@@ -74,16 +79,40 @@ func (s *DepotSession) poll() {
 func (s *DepotSession) takeCensus() {
 	s.r.depot.polls.count++
 	s.census, s.censusAt = s.r.depot.polls.count, s.r.cfg.Now()
+	s.censused = nil
+	for _, p := range s.r.book.Peers {
+		s.censused.AddAll(s.r.depot.listing.For(p.ID).Headers)
+	}
 	s.link.Wake(lane.Urgent)
+}
+
+func (s *DepotSession) takePolled(f *parcel.Polled) {
+	s.polled = *f
+	s.link.Wake(lane.Bulk) // for a rescue
+	s.reviewLeft()
+	if s.census != 0 && s.hasAnswered(s.census) && !f.Short {
+		s.passedOn = s.censused
+		s.r.historian.reviewBases()
+	}
+}
+
+// hasPassedOn reports whether every keeper has answered since the depot took a header. If not, it has them asked.
+func (s *DepotSession) hasPassedOn(d causal.Dot) bool {
+	if !s.takesPolls || s.passedOn.Has(d) {
+		return true
+	} else if s.hasAnswered(s.census) {
+		s.takeCensus()
+	}
+	return false
 }
 
 // hasAnswered reports whether the depot has answered a poll, or is of a release that takes none.
 func (s *DepotSession) hasAnswered(poll uint64) bool { return !s.takesPolls || s.polled.Number >= poll }
 
-// isShortOfAnswers reports whether a keeper has failed to answer a sync's poll, or a recent census.
+// isShortOfAnswers reports whether a keeper has failed to answer a sync's poll, or another command's of late.
 func (s *DepotSession) isShortOfAnswers(poll uint64) bool {
-	recent := s.census != 0 && s.r.cfg.Now().Sub(s.censusAt) < 2*censusTime
-	return s.polled.Short && (poll != 0 || recent) || recent && !s.hasAnswered(s.census)
+	recent := s.awaited != 0 && s.r.cfg.Now().Sub(s.awaitedAt) < 2*censusTime
+	return s.polled.Short && (poll != 0 || recent) || recent && !s.hasAnswered(s.awaited)
 }
 
 // censusTime is how long CollectAll waits for the other keepers. A depot takes under half of that to find one silent.
@@ -104,6 +133,7 @@ func (r *Replica) CollectAll(ctx context.Context) (asked []string, short bool, e
 		if s != nil && s != polled {
 			s.takeCensus()
 			polled, census = s, s.census
+			s.awaited, s.awaitedAt = census, s.censusAt
 		}
 		answered := s != nil && s.hasAnswered(census) && s.collected && s.pressing == 0
 		short = !answered || s.polled.Short || r.depot.listing.Short

@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/parcel"
 )
 
 // renameApart has two devices share a file, and one deposit a new name for it.
@@ -170,4 +172,28 @@ func TestADepositedChangeToAUnitOutlastsTheHistoryOfItsState(t *testing.T) {
 		}
 	}
 	t.Fatalf("the side is not among %v", slices.Collect(maps.Keys(desktop.sides())))
+}
+
+// The desktop's keeper has only just been cut off from the laptop's, and does not call that silent yet.
+func TestAUnitsPastIsFreedOnlyOnceEveryKeeperHasAnswered(t *testing.T) {
+	w, n := townWithRepository(t, "laptop", "desktop")
+	desktop := n[1]
+	w.together(n[0], desktop, func() { desktop.put(".git/large", random(2<<20)) })
+	desktop.reboot(func() { desktop.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+	l := w.dial(desktop)
+	l.session.IsOneOfSeveral()
+	l.session.TakesPolls()
+	w.run(time.Second)
+	desktop.remove(".git/large")
+	for _, silent := range []bool{true, false} {
+		w.run(time.Minute)
+		if len(desktop.archive.tree.Past) == 0 {
+			t.Fatal("it has gone")
+		}
+		desktop.mu.Do(desktop.historian.reviewBases)
+		w.run(time.Minute)
+		must.Get(0, l.session.Receive(lane.Urgent, new(parcel.Codec).Append(nil, &parcel.Polled{Number: l.session.pollSent, Short: silent})))
+	}
+	w.run(time.Minute)
+	desktop.wantRoomFreed()
 }

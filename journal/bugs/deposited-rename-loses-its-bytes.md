@@ -12,10 +12,13 @@
 |---|---|
 | A removal | All that the device has then stays, until every keeper has answered a poll and nothing is left to recover. It remembers the heads of the log that it last searched, and not the removal itself. So a kill, a lost index or an upgrade finds the removal again. |
 | A kill | Every member is presumed to list what was current at the last snapshot, or has come since. Presuming all history would let each crash pin all of it for a spare in a drawer. |
+| Keepers that lag | History's limits and a cache free a unit's past, or what a member has not reported, once the depot has its successor and every keeper has answered a poll since. Waiting for the member would let a spare keep all history. |
 | A purge or a full disk | They spare the same versions as history's limits do, at any size. `--force` is the way out for a disk that must have room now. |
 
 The author does its part. A rename that has outlived a deletion counts only once its bytes are deposited, and none counts while headers are on their way from the depot.
 
 **Cost.** With hubs, a purge or a deletion on a full disk frees a shared file only once the other devices have the deletion, or the only hub does. History outgrows its limits while a removed device's work waits for `recover`.
 
-**Tests.** `TestADepositedRenameKeepsItsContent`, `TestAKilledDeviceKeepsWhatItHadJustShared`, `TestARenameOfWhatHasBeenPurgedIsDepositedWithItsBytes`, `TestAPurgeFreesWhatARemovedDeviceHadOnceItIsKnownToHaveLeftNothing`, `TestAForcedPurgeFreesWhatAnAbsentMemberLists`, and the simulator's scene `lost-laptop`.
+**Tests.** `TestADepositedRenameKeepsItsContent`, `TestAKilledDeviceKeepsWhatItHadJustShared`, `TestARenameOfWhatHasBeenPurgedIsDepositedWithItsBytes`, `TestAPurgeFreesWhatARemovedDeviceHadOnceItIsKnownToHaveLeftNothing`, `TestAForcedPurgeFreesWhatAnAbsentMemberLists`, `TestAUnitsPastIsFreedOnlyOnceEveryKeeperHasAnswered`, `TestADepositedChangeToAUnitOutlastsTheHistoryOfItsState`, and the simulator's scene `lost-laptop`.
+
+**Left.** A change to a unit that is deposited only after the others have let go of the state which it began from. Its author copies its whole side as soon as it wakes. If it is lost before that copy has left, only the files that it changed are kept, as `NAME (incomplete)`.
