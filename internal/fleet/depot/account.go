@@ -40,20 +40,20 @@ type account struct {
 	unpassed   atomic.Int64               // bytes of members' chunks since the other keepers were last offered any
 	namedBy    sync.Map                   // the hubs that held something of it when they were asked
 	latest     atomic.Pointer[circle.Log] // as Changed last said
-	wanting    sync.Map                   // the keepers that did not give all that they listed, at the last visit
 	shown      sync.Map                   // for each keeper, the mark of rules.ServeKeeper
 
-	mu       sync.Mutex
-	book     *rules.Book  // nil if it is not in memory
-	ticket   books.Ticket // of its last change
-	counted  bool         // the packs know its places
-	stored   int          // bytes of pages
-	owed     int64        // as its book last said
-	used     int64        // likewise
-	sources  []org.Key    // the keepers that have given all, until it is whole
-	missed   []org.Key    // the keepers that have been silent, and have not given all since
-	setbacks uint64
-	levels   map[org.Key]*rules.Level // with each other keeper
+	mu         sync.Mutex
+	book       *rules.Book  // nil if it is not in memory
+	ticket     books.Ticket // of its last change
+	counted    bool         // the packs know its places
+	stored     int          // bytes of pages
+	owed       int64        // as its book last said
+	used       int64        // likewise
+	sources    []org.Key    // the keepers that have given all, until it is whole
+	missed     []org.Key    // the keepers that have been silent, and have not given all since
+	setbacks   uint64
+	shortfalls map[org.Key]int          // visits to each hub that have found bytes missing, since the last whole one
+	levels     map[org.Key]*rules.Level // with each other keeper
 
 	offeredTo parcel.Cursor // the other keepers have been offered all up to here
 	fresh     parcel.ID     // a member has deposited it since

@@ -83,7 +83,7 @@ func (a *account) hadAllOf(hub org.Key) bool {
 }
 
 // reckon works out whether the listing is short: some keeper is silent or has given nothing since it was, and none
-// in reach keeps the listing partial. The caller holds the lock, and names any keepers that have just given all.
+// in reach keeps the listing partial. Or one cannot give what it has. The caller holds the lock, and names any keepers that have just given all.
 func (a *account) reckon(others []org.Key, given ...org.Key) {
 	if !a.whole.Load() {
 		others = slices.Concat(others, a.formers(others), a.depot.hub.Untold(others))
@@ -94,7 +94,7 @@ func (a *account) reckon(others []org.Key, given ...org.Key) {
 	awaited := func(k org.Key) bool {
 		return !a.depot.isSilent(k) && (a.cutOff.Load() || !slices.Contains(a.sources, k))
 	}
-	short := len(a.missed) > 0 && (!a.partial() || !slices.ContainsFunc(others, awaited))
+	short := len(a.missed) > 0 && (!a.partial() || !slices.ContainsFunc(others, awaited)) || slices.ContainsFunc(others, a.isWanting)
 	if a.short.Swap(short) != short {
 		a.eachTalk((*talk).wake)
 	}

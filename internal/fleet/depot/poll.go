@@ -89,13 +89,32 @@ func (a *account) eachPoll(f func(*poll)) {
 	})
 }
 
-// fallsShortAgain reports whether a second visit in a row has found that a keeper cannot give all that it lists, as when its
-// store fails. After one, a parcel may only have gone meanwhile.
-func (a *account) fallsShortAgain(keeper org.Key, code parcel.Code) bool {
-	if code != parcel.Missing {
-		a.wanting.Delete(keeper)
-		return false
+// noteVisit takes the code with which this keeper has ended a visit. A second in a row that finds bytes missing shows that the other
+// cannot give all that it lists, as when its store fails. After one, a parcel may only have gone meanwhile.
+func (a *account) noteVisit(keeper org.Key, code parcel.Code) {
+	if code == parcel.TooLarge { // A bulk visit follows.
+		return
 	}
-	_, again := a.wanting.Swap(keeper, true)
-	return again
+	others, _ := a.depot.hub.Keepers(a.id)
+	a.mu.Lock()
+	was := a.shortfalls[keeper]
+	switch {
+	case code == 0:
+		delete(a.shortfalls, keeper)
+	case code == parcel.Missing && a.shortfalls == nil:
+		a.shortfalls = map[org.Key]int{keeper: 1}
+	case code == parcel.Missing:
+		a.shortfalls[keeper]++
+	}
+	wanting := a.isWanting(keeper)
+	if was > 0 {
+		a.reckon(others)
+	}
+	a.mu.Unlock()
+	if wanting {
+		a.noteRefused(keeper, false)
+	}
 }
+
+// isWanting reports whether a hub holds something that it cannot give. The caller holds the lock.
+func (a *account) isWanting(hub org.Key) bool { return a.shortfalls[hub] >= 2 }

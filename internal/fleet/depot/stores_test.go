@@ -148,3 +148,24 @@ func TestAFullStoreIsNotCopiedIntoTheReserve(t *testing.T) {
 		w.holds(h, kept)
 	})
 }
+
+func TestAKeeperSaysThatAnotherMissesWhatItLacks(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		h, emptied, right := w.Hubs[0], w.Hubs[1], blob.Dir(disk.Dir(t.TempDir()), "hub")
+		s := w.save(h, 2)
+		w.restart(h, func() { h.Depot.Store = right })
+		emptied.Stop()
+		w.restart(h, func() { h.Depot.Store = blob.Dir(disk.Dir(t.TempDir()), "hub") })
+		w.restart(emptied, emptied.Empty)
+		c := w.call(emptied, w.b)
+		w.Pass(30 * time.Second)
+		if listed, err := c.Listed(); err != nil || len(listed) > 0 || !c.Short.Load() || w.healthy(emptied) {
+			t.Fatalf("it lists %d parcels, as short: %v, %v, or is healthy", len(listed), c.Short.Load(), err)
+		}
+		w.restart(h, func() { h.Depot.Store = right })
+		w.Pass(30 * time.Second)
+		if w.Check(c.Collect(s)); c.Short.Load() || c.Partial.Load() || !w.healthy(emptied) {
+			t.Fatal("it has not caught up")
+		}
+	})
+}

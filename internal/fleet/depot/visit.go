@@ -132,9 +132,7 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 		}
 	}
 	cursor, code := collector.Result()
-	if code != parcel.TooLarge && a.fallsShortAgain(from, code) {
-		a.noteRefused(from, false)
-	}
+	a.noteVisit(from, code)
 	switch code {
 	case 0:
 		a.mu.Lock()

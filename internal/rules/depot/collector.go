@@ -31,6 +31,7 @@ type Collector struct {
 	out    []Output
 
 	listed   bool
+	withheld bool // the other keeper lists a parcel that is not here, and misses some of its bytes
 	wanted   []parcel.Entry
 	asked    []parcel.Entry     // whose parcels have yet to come
 	round    map[parcel.ID]bool // all that have been asked for with them
@@ -172,6 +173,7 @@ func (c *Collector) read(b *Book, l *parcel.Listing) {
 		if b.needs(&theirs) {
 			c.wanted = append(c.wanted, theirs)
 		}
+		c.withheld = c.withheld || theirs.Damaged && !theirs.Note && b.parcels[theirs.ID] == nil && (!theirs.Gone || b.mayBeStranded(&theirs))
 	}
 	if c.cursor, c.listed, c.Partial = l.Cursor, !l.More, l.Partial; l.More {
 		return
@@ -220,6 +222,9 @@ func (c *Collector) ask(b *Book) {
 		total += min(c.wanted[n].Size, roundBytes)
 	}
 	if c.round, c.weight = map[parcel.ID]bool{}, 0; n == 0 {
+		if c.withheld { // Its store may give them back.
+			c.fail(parcel.Missing)
+		}
 		c.End(c.code)
 		return
 	}

@@ -54,7 +54,7 @@ func (b *Book) TakeOffer(epoch circle.Epoch, frames []Input, put Put) *parcel.Li
 		}
 		c.admit(b, put)
 	}
-	if c.code != 0 || len(c.wanted) > 0 {
+	if c.code != 0 || c.withheld || len(c.wanted) > 0 {
 		return nil
 	}
 	return l
