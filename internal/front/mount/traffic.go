@@ -51,7 +51,7 @@ func (s *seen) wasSilent(next *save, current version) bool {
 	return ok && (now.written == quiet.written || quiet.saving && now.written <= quiet.written+next.size)
 }
 
-// A tally is kept for a file that is open to read and write. That must go through the kernel's cache, which
+// A tally is kept for a file that is open to read and write through the kernel's cache, which
 // may take in all of it for a program that reads one byte.
 type tally struct {
 	of version

@@ -91,3 +91,39 @@ func TestPutOfCopiesThatAreTakenInTurnMakesNoConflict(t *testing.T) {
 	}
 	a.expectFiles(".", "0\n1\n2\n3\n")
 }
+
+func TestAGlanceThroughAWritableHandleIsNoReadingHoweverMuchElseIsRead(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`mkdir d; seq 500 > d/f`)
+	sync(a, b)
+	b.sh(`echo edit >> d/f`)
+	sync(b, a)
+	a.sh(`python3 -c '
+import os
+f = os.open("d/f", os.O_RDWR)
+os.read(f, 1)
+os.read(os.open("/dev/zero", os.O_RDONLY), 1 << 20)
+os.ftruncate(f, 0)
+os.pwrite(f, b"new", 0)'`)
+	a.expectOutput(`cat d/* | grep -c edit || true`, "1\n")
+}
+
+func TestASmallFileThatIsReadAndMappedThroughOneHandleShowsEachWrite(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.write("f", "0000")
+	sync(a, b)
+	b.overwrite("f", "1111")
+	sync(b, a)
+	a.expectOutput(`python3 -c '
+import mmap, os
+f = os.open("f", os.O_RDWR)
+os.read(f, 100)
+m, other = mmap.mmap(f, 0), os.open("f", os.O_RDONLY)
+os.pread(other, 4, 0)
+m[0:1] = b"a"
+os.pwrite(f, b"b", 1)
+m[2:3] = b"c"
+print(m[:], os.pread(f, 4, 0), os.pread(other, 4, 0))'`, "b'abc1' b'abc1' b'abc1'\n")
+	sync(a, b)
+	b.expectFiles(".", "abc1")
+}
