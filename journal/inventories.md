@@ -98,7 +98,6 @@ No build has passed 20,000 without a failure, and the last three fixes and the s
   If the device is lost in that time without sleeping, a rescue lacks it until a member that has collected it is on.
 - An inventory cannot take back a mark. A second rescue believes a lost version again, until its members have answered.
 - A mark does not undo a waiver. A save that was given up and later found is listed after a rescue only if it was kept, or once a member is on.
-- A file that was renamed, and whose content is lost, stays listed and unreadable on a lone machine.
 - A device that shows a checkpoint of over 3 MiB can write no inventory.
 - A purge takes a week to reach the hubs, since a thief can purge too.
 - A rescued machine that is still fetching from a silent keeper says so until that is back or removed.

@@ -51,3 +51,4 @@ On 0.4.0's rule 3 of its first 100 schedules list a file that nobody has. [The s
 - An overwrite that follows a lost save takes effect, and what it replaced is in history.
 - Saves that were never synced wait behind a lost one, as a removed device's do, until `recover` copies them aside.
 - If two members both show older states, the first to hear every answer decides which comes back. The other is in its history.
+- If a member has worked on in the unit, the lost side is copied as incomplete with its lost files listed, and `sync` names those until they are deleted.

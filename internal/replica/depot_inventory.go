@@ -54,6 +54,8 @@ type stocking struct {
 	failedEarly bool
 	// rechecked has the contents that it has been asked for once every member had denied them.
 	rechecked causal.Set
+	// askKeptAt is when to ask again for what it has lacked of the inventories' content.
+	askKeptAt time.Time
 	// sound is the work on the inventory that a rescue would take, and fresh that on its successor.
 	sound, fresh *stockWork
 	// stepping is set during a step of that work, which lets go of the lock while no field shows what is in hand.
@@ -94,6 +96,10 @@ type InventoryStatus struct {
 	Refusal error
 	// Fetching counts the contents that it has yet to get from inventories.
 	Fetching int
+	// Unproven counts the files that a rescue's checkpoint lists and nobody is known to have, for which this device shows what it had.
+	Unproven int
+	// AwaitedUntil, unless zero, says that the depot lacks some of those, and when they will be given up.
+	AwaitedUntil time.Time
 	// Unconfirmed counts the files here that an inventory calls synced, while no member has reported.
 	Unconfirmed int
 	// Believed counts the files that are listed only because an inventory calls them synced. Recanted
@@ -107,6 +113,10 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 	in, files := &r.inventories, r.archive.tree.Files
 	believed := r.leaning().Intersect(files)
 	status := InventoryStatus{Refusal: in.refusal, Fetching: r.stillDue().Len(), Believed: believed.Len(), Recanted: believed.Intersect(r.record.Taken.Recanted).Len()}
+	if taken := &r.record.Taken; taken.LackedAt != 0 && len(taken.Kept.Intersect(r.stillDue())) > 0 {
+		status.AwaitedUntil = time.Unix(0, taken.LackedAt).Add(inventory.Patience)
+	}
+	status.Unproven = r.awaitedVouched().Len()
 	status.Unconfirmed = r.unconfirmed().Intersect(r.book.Content).Len()
 	if dots := r.unsupplied(); len(dots) > 0 {
 		status.Unkept = r.unshown(dots)

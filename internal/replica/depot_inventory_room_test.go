@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"io/fs"
 	"slices"
 	"testing"
 	"time"
@@ -187,5 +188,36 @@ func TestAPurgeLeavesTheHubsAfterAWeek(t *testing.T) {
 	w.lose(laptop)
 	if _, taken := w.rescue(); taken.Files != 1 || taken.Kept != 1 {
 		t.Errorf("it has taken %+v", taken)
+	}
+}
+
+func TestARescuedMachineWaitsAWeekForWhatAStoreLacks(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		t.Run(fmt.Sprint(returns), func(t *testing.T) {
+			w, n := newGuarded(t, "laptop")
+			laptop, film := n[0], random(5<<20)
+			w.work(laptop, func() { laptop.put("film", film) })
+			w.lose(laptop)
+			m, _ := w.rescue()
+			l := w.dial(m)
+			l.bare = true
+			w.run(time.Minute)
+			m.wantAbsent("film", ErrNotHere)
+			if status := m.Status(); status.Lost > 0 || status.Inventory.AwaitedUntil.IsZero() {
+				t.Errorf("its status is %+v", status)
+			}
+			if returns {
+				l.bare = false
+				w.run(time.Minute)
+				m.wantFile("film", film)
+				return
+			}
+			l.hangUp()
+			m.reboot()
+			w.pass(8)
+			w.dial(m).bare = true
+			w.run(time.Minute)
+			m.wantAbsent("film", fs.ErrNotExist)
+		})
 	}
 }

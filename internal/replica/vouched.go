@@ -43,8 +43,9 @@ func (r *Replica) vouched() causal.Set {
 	if len(dots) == 0 {
 		return nil
 	}
-	dots = dots.Intersect(a.tree.Files).Union(dots.Intersect(a.tree.Waiting).Minus(a.firm.Empty()).Minus(a.missing))
-	unheld, _ := r.book.Count(dots.Minus(a.firm.Spared()).Minus(a.log.Dead()).Minus(r.committer.undurable()))
+	live := dots.Intersect(a.tree.Files).Union(dots.Intersect(a.tree.Waiting).Minus(a.firm.Empty()).Minus(a.missing))
+	live = live.Minus(a.firm.Spared()).Minus(a.log.Dead()).Union(dots.Intersect(a.tree.Kept)) // A unit shows those, though another side has replaced them.
+	unheld, _ := r.book.Count(live.Minus(r.committer.undurable()))
 	return unheld
 }
 
@@ -52,9 +53,15 @@ func (r *Replica) vouched() causal.Set {
 func (r *Replica) leaning() causal.Set { return r.archive.firm.Leaning().Union(r.vouched()) }
 
 // awaitsVouched reports whether to go on showing what a checkpoint replaces. A device that has taken the inventories has nothing better to show.
-func (r *Replica) awaitsVouched() bool {
+func (r *Replica) awaitsVouched() bool { return len(r.awaitedVouched()) > 0 }
+
+// awaitedVouched returns the versions for which it does.
+func (r *Replica) awaitedVouched() causal.Set {
 	a, taken := &r.archive, &r.record.Taken
-	return a.staging() && len(r.vouched().Intersect(a.tree.Waiting).Minus(taken.Headers).Minus(taken.Disproved)) > 0
+	if !a.staging() {
+		return nil
+	}
+	return r.vouched().Intersect(a.tree.Waiting).Minus(taken.Headers).Minus(taken.Disproved)
 }
 
 // reviewVouched forgets those that have been found, or replaced for good.
@@ -64,7 +71,7 @@ func (r *Replica) reviewVouched() {
 		return
 	}
 	left, _ := r.book.Count(taken.Vouched.Intersect(a.log.Covered()).Minus(a.log.Dead()))
-	left = left.Intersect(a.tree.Files.Union(a.tree.Waiting).Union(a.firm.Spared()).Union(a.missing))
+	left = left.Intersect(a.tree.Files.Union(a.tree.Waiting).Union(a.firm.Spared()).Union(a.tree.Kept).Union(a.missing))
 	disproved, _ := r.book.Count(taken.Disproved.Intersect(left.Union(r.catchUp.Untold)))
 	if !slices.Equal(left, taken.Vouched) || !slices.Equal(disproved, taken.Disproved) {
 		taken.Vouched, taken.Disproved = left, disproved
@@ -134,7 +141,7 @@ func (rc *reconciler) doWithoutDisproved() error {
 			return err
 		}
 	}
-	taken.Vouched = taken.Vouched.Minus(lost.Intersect(tree.Files).Minus(r.archive.firm.Spared())) // No name shows these.
+	taken.Vouched = taken.Vouched.Minus(lost.Intersect(r.vouched())) // No name shows these.
 	r.clock.Signal(Membership)
 	return nil
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -82,6 +83,12 @@ func TestARescuesCheckpointBreaksNoRepository(t *testing.T) {
 			}
 			w.meet(m, desktop)
 		},
+		"with no history": func(w *guarded, m, desktop *node) {
+			for _, n := range []*node{m, desktop} {
+				n.restart(func() { n.cfg.Retention = noHistory })
+			}
+			w.meet(m, desktop)
+		},
 		"by turns": func(w *guarded, m, desktop *node) {
 			w.depot.SetQuota(1 << 30)
 			for range 8 {
@@ -118,6 +125,9 @@ func TestAMemberShowsWhatItHadUntilAllHaveAnsweredForACheckpoint(t *testing.T) {
 	for range 2 {
 		desktop.wantSide(".git", whole)
 		desktop.wantFiles(map[string][]byte{"work/deck": []byte("draft"), "hotel": []byte("new work")})
+		if in := desktop.Status().Inventory; in.Unproven == 0 {
+			t.Errorf("its status is %+v", in)
+		}
 		desktop.reboot()
 		w.meet(m, desktop)
 	}
@@ -128,6 +138,32 @@ func TestAMemberShowsWhatItHadUntilAllHaveAnsweredForACheckpoint(t *testing.T) {
 	for _, n := range []*node{desktop, m, server} {
 		n.wantSide(".git", whole)
 		n.wantFile("work/note", []byte("kept"))
+	}
+}
+
+func TestAMembersCommitOutlastsARescuesCheckpoint(t *testing.T) {
+	for _, waiting := range []bool{false, true} {
+		t.Run(fmt.Sprint(waiting), func(t *testing.T) {
+			w, m, rest, _ := lostCommit(t, "server")
+			desktop, server := rest[0], rest[1]
+			if waiting {
+				w.meet(m, desktop)
+			}
+			desktop.gitCommit(4)
+			whole := desktop.sides()[".git"]
+			w.dial(server)
+			w.connect(m, server)
+			w.connect(desktop, server)
+			w.meet(m, desktop)
+			for _, n := range []*node{desktop, m, server} {
+				n.wantSide(".git", whole)
+				for name := range n.sides() {
+					if name != ".git" && strings.HasPrefix(name, ".git") && !strings.HasSuffix(name, folder.IncompleteMark) {
+						t.Errorf("%s has the lost side as %q\n%s", n.name, name, Describe(n.Replica))
+					}
+				}
+			}
+		})
 	}
 }
 
@@ -285,4 +321,58 @@ func TestARescuedMachineAsksTheDepotAgainOnceItHasTheBase(t *testing.T) {
 	if lost := m.Status().Lost; lost > 0 {
 		t.Errorf("it calls %d saves lost", lost)
 	}
+}
+
+func TestALostFilesRenameWaitsWithIt(t *testing.T) {
+	for _, names := range [][]string{{"laptop", "tablet"}, {"laptop", "tablet", "desktop"}} {
+		t.Run(names[len(names)-1], func(t *testing.T) {
+			w, n := newGuarded(t, names...)
+			laptop, last := n[0], n[len(n)-1]
+			w.together(laptop, last, func() { laptop.put("film", []byte("trailer")) })
+			w.work(laptop)
+			laptop.inOrder = true
+			m := w.unkept(laptop, n[1], func() {
+				laptop.put("film.part", random(200_000))
+				laptop.put("clip.part", random(200_000))
+				w.run(5 * time.Second)
+				laptop.move("film.part", "film")
+				laptop.move("clip.part", "clip")
+				laptop.put("note", []byte("kept"))
+			})
+			survivors := append([]*node{m}, n[2:]...)
+			for range 2 {
+				if len(survivors) > 1 {
+					w.meet(m, last)
+				}
+				for _, n := range survivors {
+					n.wantFiles(map[string][]byte{"film": []byte("trailer"), "note": []byte("kept")})
+					n.wantNames(2)
+				}
+				m.reboot(m.dropIndex)
+			}
+		})
+	}
+}
+
+func TestAFileThatASecondRescueFindsHasItsLastName(t *testing.T) {
+	w, n := newGuarded(t, "laptop")
+	laptop, film := n[0], random(5<<20)
+	laptop.inOrder = true
+	w.work(laptop, func() { laptop.put("film.part", film) }, func() { laptop.move("film.part", "film") })
+	w.lose(laptop)
+	m, _ := w.rescue()
+	for range 2 {
+		l := w.dial(m)
+		l.bare = true
+		w.run(time.Minute)
+		l.hangUp()
+		w.pass(8)
+	}
+	m.wantNames(0)
+	w.work(m)
+	w.lose(m)
+	second, _ := w.rescue()
+	w.work(second)
+	second.wantFile("film", film)
+	second.wantNames(1)
 }

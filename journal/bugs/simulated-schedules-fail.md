@@ -50,7 +50,7 @@ The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on 
 | 9200001978, `stocked`, at 10ed7979 | A device is never filled | [Fixed](take-outlives-its-standby.md). |
 | 9200004107, `mishap-three`, at 67bbee38 | A machine still believes a mark | [Fixed](last-fetch-of-a-rescue-stays-due.md). |
 | 9200008992 and 9200008466, `mishap-three`; 9200008943, `stocked`, at 152a967a | A kept file does not open; a long hold of the lock; a small file is not kept | Fixed: [the first](inventory-stops-fetching-too-soon.md), [the second](unreadable-history-is-deposited-without-end.md), [the third](inventory-gives-up-on-chunks-that-go-twice.md). |
-| 9200009970, `mishap-three`, at 152a967a | A rename is undone | **Open.** A rescued machine waived a file that it could not get, and the rename was struck 42 s later. That machine was lost too, and the next rescue found the bytes. They show under the earlier name. |
+| 9200009970, `mishap-three`, at 152a967a | A rename is undone | [Fixed](a-lost-files-rename-outlives-it.md). |
 | 9200001456, `mishap-three`, at 10ed7979 | A file that nobody has is listed on an inventory's word | The check, which is not mended. A checkpoint vouches for a file that only the lost devices had, which the check allows. The rescued machine's user links it, and the check does not know the link for the same bytes. |
 | 9200002515, `rescues`, at 10ed7979 | A change of mode is gone | The check, which is not mended, and no rescue has a part in it. The file's unsynced bytes went with their author's disk and an emptied depot. The change of mode was said again on the earlier bytes, and shows. |
 | 9300008749, at 0b33c947 | Two devices show different folders | [Fixed](sponsor-killed-at-a-join-withholds-marks.md). |

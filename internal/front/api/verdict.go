@@ -107,6 +107,9 @@ func (s *Status) judge(known device.Safety, now time.Time) {
 		s.Verdict = vanished
 	case known.Inventory.Unkept.Count > 0:
 		s.Verdict = "Not synced: the rescue has not brought the latest save of " + text.Count(known.Inventory.Unkept.Count, "file") + ". Switch on your other devices."
+	case known.Inventory.Unproven > 0:
+		s.Verdict = "Not up to date: a rescue has brought changes that rest on " + text.Count(known.Inventory.Unproven, "file") + " which no member is known to have. " +
+			"This device shows what it had until every member and the hubs have answered. Switch on your other devices, or evict any that is lost."
 	case known.Inventory.Unconfirmed > 0:
 		s.Verdict = "Not sure: " + text.Count(known.Inventory.Unconfirmed, "rescued file") + " had been synced, and no other device has been on since to confirm its copy. Switch one on."
 	case doubts != nil:

@@ -51,6 +51,9 @@ func (p *Plan) UnitWithout(top DirID, isLost func(causal.Dot) bool) error {
 		return nil
 	}
 	u, broken := d.unit, p.shownState(d.unit)
+	if slices.ContainsFunc(broken.versions, func(v *Version) bool { return isLost(v.Dot) && p.t.Kept.Has(v.Dot) }) && u.isEndedElsewhere() {
+		return p.dropUnit(u) // A member that had worked on has copied both sides.
+	}
 	first := int64(math.MaxInt64)
 	broken.members = slices.DeleteFunc(broken.members, func(m member) bool {
 		lost := m.from != nil && isLost(m.from.Dot)
@@ -107,12 +110,18 @@ func (p *Plan) lastWholeState(u *unitDir, before int64) (drafts []Draft, at int6
 			return own.Drafts, at, nil
 		}
 	}
-	if u.busy() {
-		return nil, 0, ErrUnitBusy
-	}
 	own := p.aside()
-	own.removeUnit(path, u.top.self[:])
-	return own.Drafts, math.MinInt64, nil
+	err = own.dropUnit(u)
+	return own.Drafts, math.MinInt64, err
+}
+
+func (p *Plan) dropUnit(u *unitDir) error {
+	if u.busy() {
+		return ErrUnitBusy
+	}
+	path, _ := p.t.dirPath(u.top)
+	p.removeUnit(path, u.top.self[:])
+	return nil
 }
 
 // wasWhole reports whether u's state at a time can be had. If not, spoilt is no later than the first of its files that cannot.

@@ -1,7 +1,9 @@
 package inventory
 
 import (
+	"encoding/binary"
 	"slices"
+	"time"
 
 	"lockbox/internal/base/compact"
 	"lockbox/internal/rules/causal"
@@ -119,6 +121,24 @@ type Taken struct {
 	// Vouched has the versions that are firm only on the word of a checkpoint from an inventory, until some member is known
 	// to hold them. Disproved has those that every member has denied. A member that is given such a checkpoint has these too.
 	Vouched, Disproved causal.Set
+	// Kept has those of the due contents that an inventory keeps. LackedAt, unless zero, is when the depot first lacked one of them.
+	Kept     causal.Set
+	LackedAt int64
+}
+
+// Patience is how long the depot is asked for content that an inventory keeps. A hub waits as long for its store to give bytes back.
+const Patience = 7 * 24 * time.Hour
+
+// Lacked notes that the depot lacks some of the Kept. It returns how soon to ask again, or zero once they are to be given up.
+func (t *Taken) Lacked(now time.Time) (again time.Duration) {
+	if t.LackedAt == 0 || now.UnixNano() < t.LackedAt {
+		t.LackedAt = now.UnixNano()
+	}
+	lacked := now.Sub(time.Unix(0, t.LackedAt))
+	if lacked >= Patience {
+		return 0
+	}
+	return min(max(lacked/4, 10*time.Second), time.Hour)
 }
 
 func (t *Taken) sets() []*causal.Set {
@@ -127,8 +147,8 @@ func (t *Taken) sets() []*causal.Set {
 
 // Append encodes t, as nothing if none has been taken.
 func (t *Taken) Append(b []byte) []byte {
-	if len(t.Vouched)+len(t.Disproved) > 0 {
-		return appendSets(b, append(t.sets(), &t.Vouched, &t.Disproved))
+	if len(t.Vouched)+len(t.Disproved)+len(t.Kept) > 0 {
+		return binary.AppendVarint(appendSets(b, append(t.sets(), &t.Vouched, &t.Disproved, &t.Kept)), t.LackedAt)
 	} else if len(t.Headers) > 0 {
 		return appendSets(b, t.sets())
 	}
@@ -141,7 +161,8 @@ func ReadTaken(r *compact.Reader) (t Taken) {
 		readSets(r, t.sets())
 	}
 	if r.More() {
-		readSets(r, []*causal.Set{&t.Vouched, &t.Disproved})
+		readSets(r, []*causal.Set{&t.Vouched, &t.Disproved, &t.Kept})
+		t.LackedAt = r.Varint()
 	}
 	return t
 }
