@@ -23,6 +23,8 @@ type table struct {
 	peopled bool       // some row has had a person in the first column that is wanted
 	odd     numbered   // the last row, if it then had several cells and no person
 
+	shifts shifts
+
 	newcomers bool // the list may name people who are not known
 	addressed bool // some row has had an address in the first column that is wanted
 }

@@ -84,6 +84,7 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 			if err := t.followsRows(); err != nil {
 				return nil, err
 			}
+			t.markShifts(rows)
 			return rows, nil
 		} else if errors.Is(err, errLongRow) {
 			return nil, err
@@ -120,7 +121,8 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 			return nil, err
 		}
 		row.Err = check(row.Cells, columns)
-		if width := len(t.header); len(record) > width && !blank(record[width:]) {
+		shifted := t.noteShift(record, len(rows))
+		if width := len(t.header); shifted || len(record) > width && !blank(record[width:]) {
 			if err := hidesHeader(raw, row.Line, columns); err != nil {
 				return nil, err
 			}
