@@ -17,6 +17,8 @@ type credentials struct {
 	ledger   ledger
 	register *register.Register
 	hasRoot  bool
+	// principal is that of the server which holds this key for a token, or nil.
+	principal *hubPool
 }
 
 // openCredentials unlocks a home, and returns its hub list too.

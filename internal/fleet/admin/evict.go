@@ -221,6 +221,9 @@ func (ev *Evictor) evict(ctx context.Context, t target) (Eviction, error) {
 		id = draft.ID()
 	}
 	hubs, err := ev.logs.submit(ctx, log, id, t.alike...)
+	if err == nil {
+		err = ev.self.handUp(log, hubs < quorum(ev.lists.Hubs()))
+	}
 	if err != nil {
 		return Eviction{}, err
 	}

@@ -89,6 +89,12 @@ func (ev *Evictor) Evictions(ctx context.Context, user string) ([]Eviction, erro
 	return slices.DeleteFunc(evictions, func(e Eviction) bool { return e.Standby && !e.Open() }), err
 }
 
+// EvictionsOfStandby lists those of the standby with some id, even if they have ended. The error may be a *Partial.
+func (ev *Evictor) EvictionsOfStandby(ctx context.Context, user, id string) ([]Eviction, error) {
+	evictions, err := ev.listEvictions(ctx, user, everyHub)
+	return slices.DeleteFunc(evictions, func(e Eviction) bool { return !e.Standby || e.DeviceID != id }), err
+}
+
 func (ev *Evictor) listEvictions(ctx context.Context, user string, n need) ([]Eviction, error) {
 	views, partial, err := ev.logs.gather(ctx, user, n)
 	if err != nil {

@@ -91,8 +91,8 @@ func (st *Staff) SetQuota(ctx context.Context, user string, size int64) (Quota, 
 	}
 	if usual, _ := st.self.register.DepotSize(); size != 0 && size <= usual {
 		return Quota{}, fmt.Errorf("%w, which is %s: give more, or 0 for that", ErrNotLarger, text.Bytes(usual))
-	} else if q := st.KnownQuota(user); q.Given == size && partial.Err() == nil {
-		return q, nil
+	} else if q := st.KnownQuota(user); q.Given == size && (partial.Err() == nil || st.hasAllotted(user)) {
+		return q, partial.Err()
 	}
 	allotted := org.Statement{Kind: org.Allotted, Time: time.Now().Unix(), User: user, DepotSize: size}
 	if last := st.self.register.Allotment(user); last != nil && last.Time < lastDate {
@@ -111,4 +111,11 @@ func (st *Staff) SetQuota(ctx context.Context, user string, size int64) (Quota, 
 		return q, fmt.Errorf("another admin's quota for %s has a later date, and stands: run this again", text.Safe(user))
 	}
 	return q, partial.Err()
+}
+
+// hasAllotted reports whether this key has had the last word on a user's quota. Anyone else's is signed over while
+// a hub is absent, since that may have a later one.
+func (st *Staff) hasAllotted(user string) bool {
+	last := st.self.register.Allotment(user)
+	return last != nil && last.Admin.Key == st.self.cert.Key
 }

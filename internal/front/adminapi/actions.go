@@ -86,9 +86,8 @@ func (c *call) change(r *http.Request, act func(*call) (*result, error)) (res *r
 	}
 	if c.attempt, err = attemptOf(c.tokens.home, r, c.in); err != nil {
 		return nil, err
-	} else if res = c.attempt.Result; res != nil {
-		res.replayed = true
-		return res, nil
+	} else if c.attempt.Result != nil {
+		return c.replay(), nil
 	}
 	var cancel context.CancelFunc
 	c.ctx, cancel = context.WithTimeout(context.WithoutCancel(c.ctx), actWait)
@@ -105,6 +104,24 @@ func (c *call) change(r *http.Request, act func(*call) (*result, error)) (res *r
 		}
 	}
 	return res, nil
+}
+
+// replay returns the answer that was kept. One that was pending is done once every hub has all that the token has signed.
+func (c *call) replay() *result {
+	res := c.attempt.Result
+	if res.Outcome == pending && c.isDelivered() {
+		res.Outcome, res.Message, res.Partial = done, "The hubs have it now.", nil
+		_ = c.attempt.save() // Or the next repeat asks them again.
+	}
+	res.replayed = true
+	return res
+}
+
+func (c *call) isDelivered() bool {
+	ctx, cancel := context.WithTimeout(c.ctx, actWait)
+	defer cancel()
+	a, err := c.signer()
+	return err == nil && a.Deliver(ctx) == nil
 }
 
 // signer returns the admin as whom the caller acts.

@@ -28,13 +28,14 @@ func (k *keyring) of(t Token) (*admin.Admin, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.open[t.Name] == nil {
-		a, err := admin.Open(k.own.ConfigFor(k.store.KeyHome(t.Name)))
+		a, err := k.own.OpenDeputy(k.store.KeyHome(t.Name))
 		if err != nil {
 			return nil, refuse(http.StatusInternalServerError, "failed", "the key of the token %s cannot be opened: %v", t.Name, err)
 		}
 		a.Attend()
 		k.open[t.Name] = a
 	}
+	k.own.Brief(k.open[t.Name])
 	return k.open[t.Name], nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/shell/hub/dossier"
@@ -44,7 +45,20 @@ func (c *call) evictStandby() (*result, error) {
 	if errors.Is(err, admin.ErrLastStandby) {
 		return nil, fmt.Errorf("%w To give those files up, set forgo to true", err)
 	} else if err == nil && len(evictions) == 0 {
-		return nil, refuse(http.StatusNotFound, "not_found", "%q has no live standby with that id: /v1/standbys lists them", c.in["user"])
+		evictions, err = c.standbysEviction(a)
 	}
-	return result{Message: "The standby is evicted.", Evictions: evictions, Warnings: []string{admin.StandbyLoss}, final: true}.given(err)
+	return result{Message: "The standby is evicted.", Evictions: evictions, Warnings: []string{admin.StandbyLoss}}.given(err)
+}
+
+// standbysEviction returns the one that an earlier request has made. The error may be admin.ErrPending.
+func (c *call) standbysEviction(a *admin.Admin) ([]admin.Eviction, error) {
+	own, err := a.Evictor.EvictionsOfStandby(c.ctx, c.in["user"], c.in["standby"])
+	if _, failure := admin.SplitPartial(err); failure != nil {
+		return nil, failure
+	} else if len(own) == 0 {
+		return nil, refuse(http.StatusNotFound, "not_found", "%q has no standby with that id: /v1/standbys lists them", c.in["user"])
+	} else if !slices.ContainsFunc(own, func(e admin.Eviction) bool { return e.State != admin.Pending }) {
+		return own, admin.ErrPending
+	}
+	return own, err
 }
