@@ -85,7 +85,7 @@ func OpenForExport(cfg Config) (*Device, error) {
 func start(cfg Config, m mode) (*Device, error) {
 	h, err := lockHome(cfg)
 	if m == exporting && errors.Is(err, syscall.EROFS) { // A backup may lack the lock file.
-		h, err = &home{cfg.withDefaults(), flock.New("")}, nil
+		h, err = &home{Config: cfg.withDefaults(), lock: flock.New("")}, nil
 	}
 	if err != nil {
 		return nil, err

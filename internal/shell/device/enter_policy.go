@@ -148,7 +148,7 @@ func (e *entrance) untilDeposited(ctx context.Context, try func() (enough bool, 
 // depart tells a guarded member's keepers that its files are moving to another circle, so
 // that no admin takes its eviction to seal them. It returns what to do once they have moved.
 func (h *home) depart(ctx context.Context, old *identity.Keys, oldLog *circle.Log) (leave func(), err error) {
-	if old == nil || old.Ticket == nil || old.Sign == nil || !oldLog.Live(old.ID) || h.Key.Released {
+	if old == nil || old.Ticket == nil || old.Sign == nil || !oldLog.Live(old.ID) || h.Key.Released || h.blank {
 		return func() {}, nil
 	}
 	hubs, err := h.keepers(share.HomeOf(old.Circle, old.ID))

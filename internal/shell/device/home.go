@@ -38,13 +38,15 @@ var (
 type home struct {
 	Config
 	lock *flock.Flock
+	// blank says that the home is signing on, and has never had a file. It keeps its retraction until its first start.
+	blank bool
 }
 
 // A child that a killed device was just starting has the lock too, until it has run its program.
 const lockTries, lockPause = 50, 20 * time.Millisecond
 
 func lockHome(cfg Config) (*home, error) {
-	h := &home{cfg.withDefaults(), flock.New(filepath.Join(cfg.Home, lockFile))}
+	h := &home{Config: cfg.withDefaults(), lock: flock.New(filepath.Join(cfg.Home, lockFile))}
 	locked, err := h.lock.TryLock()
 	for tries := 0; tries < lockTries && !locked && err == nil; tries++ {
 		time.Sleep(lockPause)

@@ -52,12 +52,29 @@ func (h *home) retract(log *circle.Log, self circle.DeviceID) *circle.Log {
 	return log
 }
 
+// blankFile is in a home whose only memberships are from signing on, until its first start.
+var blankFile = path.Join(retractionDir, "blank")
+
+func (h *home) noteBlank() error {
+	if !h.blank {
+		return disk.Discard(h.Disk, blankFile)
+	}
+	return disk.WriteFile(h.Disk, blankFile, nil)
+}
+
+// isBlank reports whether a home is new, or has only signed on. An earlier release's start discards the retraction alone.
+func (h *home) isBlank(old *identity.Keys) bool {
+	_, err := disk.ReadFile(h.Disk, blankFile)
+	return old == nil || err == nil && slices.Contains(h.retractions(), retractionFile(old.ID))
+}
+
 // discardRetractions tidies up if the keys of one have become the home's own.
 func (h *home) discardRetractions(self circle.DeviceID) {
 	files := h.retractions()
 	if !slices.Contains(files, retractionFile(self)) {
 		return
 	}
+	_ = disk.Discard(h.Disk, blankFile) // Alone it means nothing.
 	for _, file := range files {
 		if file != retractionFile(self) && disk.Discard(h.Disk, file) != nil {
 			return

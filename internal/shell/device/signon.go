@@ -41,9 +41,12 @@ func (s SignOn) Found(ctx context.Context, cfg Config) (Membership, string, erro
 		if err != nil {
 			return c, err
 		}
+		h.blank = h.isBlank(old)
 		h.retractSignOns(ctx, session, old)
 		user, keys.Circle = offer.Draft.Cert.Name, circle.ID(offer.Draft.ID())
 		if err := h.saveRetraction(offer.Draft, keys); err != nil {
+			return c, err
+		} else if err := h.noteBlank(); err != nil {
 			return c, err
 		} else if retraction, err = disk.ReadFile(h.Disk, retractionFile(keys.ID)); err != nil {
 			return c, err
@@ -63,11 +66,12 @@ func (s SignOn) Found(ctx context.Context, cfg Config) (Membership, string, erro
 	return m, phrase, err
 }
 
-// retractSignOns closes the circles that this home's earlier tries have left on the hubs.
+// retractSignOns closes the circles that this home's earlier tries have left on the hubs. If the home is
+// blank, that goes for its own too, whose phrase may never have been shown.
 func (h *home) retractSignOns(ctx context.Context, session *signon.Session, old *identity.Keys) {
 	for _, file := range h.retractions() {
 		record, _ := disk.ReadFile(h.Disk, file)
-		if leave, err := circle.ParseDraft(record); err == nil && (old == nil || leave.Subject != old.ID) && session.Retract(ctx, record) != nil {
+		if leave, err := circle.ParseDraft(record); err == nil && (h.blank || leave.Subject != old.ID) && session.Retract(ctx, record) != nil {
 			return // The founding meets the same obstacle, or is refused because of that circle.
 		}
 	}

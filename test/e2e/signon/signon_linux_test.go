@@ -65,9 +65,10 @@ func (c *company) laptop(name string) *proctest.Node {
 }
 
 // begin runs init as far as the browser, and returns its address, and the wait for the result.
-func (c *company) begin(n *proctest.Node) (string, func() proctest.Result) {
+func (c *company) begin(n *proctest.Node, flags ...string) (string, func() proctest.Result) {
 	result := make(chan proctest.Result, 1)
-	go func() { result <- n.Try(nil, "--json", "init", "--name", n.Name, "--org", c.server.Addr) }()
+	args := append([]string{"--json", "init", "--name", n.Name, "--org", c.server.Addr}, flags...)
+	go func() { result <- n.Try(nil, args...) }()
 	return provider.Await(c.World, n.Name+"-user"), func() proctest.Result { return <-result }
 }
 
@@ -264,6 +265,35 @@ func TestALaptopThatDiesWhileSigningOnCanTryAgain(t *testing.T) {
 	c.wantMembers(ann, "first-try")
 	c.signOn(laptop, ann)
 	c.wantMembers(ann, "laptop")
+}
+
+func TestALaptopThatHasNeverStartedCanSignOnAfresh(t *testing.T) {
+	for _, policy := range []string{"local", "hub"} {
+		t.Run(policy, func(t *testing.T) {
+			c := newCompany(t, 3)
+			c.Admin.Run("admin", "policy", "--unlock", policy)
+			laptop := c.signOn(c.laptop("laptop"), ann) // As if the phrase had gone unseen.
+			afresh := func(name string) proctest.Result {
+				address, wait := c.begin(laptop, "--new-circle", "--name", name)
+				c.check(provider.LogIn(address, ann))
+				return wait()
+			}
+			for _, name := range []string{"second", "third"} {
+				if r := afresh(name); r.Status != 0 || !strings.Contains(r.Stdout, `"phrase"`) {
+					t.Fatalf("got %+v", r)
+				}
+				c.wantMembers(ann, name)
+			}
+			laptop.Up()
+			laptop.Save("note", "hello")
+			laptop.Kill()
+			c.wantRefusal(afresh("fourth"), "you have a circle already")
+			c.wantMembers(ann, "third")
+			if laptop.Up(); laptop.Cat("note") != "hello" {
+				t.Error("the note is lost")
+			}
+		})
+	}
 }
 
 func TestWhatTheBrowserBringsBack(t *testing.T) {
