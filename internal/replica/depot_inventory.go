@@ -8,6 +8,7 @@ import (
 	"lockbox/internal/base/lane"
 	"lockbox/internal/base/lock"
 	"lockbox/internal/rules/causal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/inventory"
@@ -121,7 +122,7 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 	if dots := r.unsupplied(); len(dots) > 0 {
 		status.Unkept = r.unshown(dots)
 	}
-	if sound, _ := in.own.Current(); sound != nil && len(r.log.Serving()) > 0 {
+	if sound, _ := in.own.Current(); sound != nil && len(r.log.Serving()) > 0 && !r.depot.none {
 		status.At, status.Kept = time.Unix(0, sound.Ended), sound.Kept.Intersect(files).Len()
 		status.Unlisted = files.Minus(sound.Headers).Len()
 		if len(r.book.Peers) == 0 {
@@ -135,6 +136,22 @@ func (r *Replica) inventoryStatus() InventoryStatus {
 		status.Busy = s.stirred || s.stepping || !s.agreed || !in.dueAt.IsZero() || s.pending != nil || s.sound.busy() || s.fresh != nil
 	}
 	return status
+}
+
+// followStandbys is called with each new log. No inventory is sealed for a standby that is new, and until a depot has listed them none counts.
+func (in *inventories) followStandbys(before, now *circle.Log) {
+	if slices.ContainsFunc(now.Serving(), func(d circle.Device) bool { return !before.Serves(d.ID) }) {
+		for _, series := range in.own {
+			series.Usable = false
+		}
+	}
+}
+
+// NeedsInventories reports whether the device has yet to fetch some content that only inventories may have.
+func (r *Replica) NeedsInventories() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.stillDue()) > 0
 }
 
 func (w *stockWork) busy() bool {
@@ -188,7 +205,9 @@ func (s *DepotSession) stockLater() {
 // stocked reports whether a rescue would get the device's latest work, or nothing can be done about that. It does not wait for a backlog.
 func (s *DepotSession) stocked() bool {
 	r, in := s.r, &s.r.inventories
-	if s.own == nil || s.own.Quota == 0 || in.refusal != nil || !s.mayStock() || s.take == nil && !r.listsFolder() {
+	if s.own != nil && s.own.Quota > 0 && !s.oneWay && r.depot.awaitsKeepers() && r.listsFolder() { // It will catch up, or be left for another.
+		return false
+	} else if s.own == nil || s.own.Quota == 0 || in.refusal != nil || !s.mayStock() || s.take == nil && !r.listsFolder() {
 		return true
 	}
 	w := s.sound
@@ -215,13 +234,13 @@ func (s *DepotSession) stockUp() bool {
 	switch {
 	case s.own == nil || !s.mayStock() || s.pending != nil || s.take != nil:
 		return false
-	case in.rescue != nil && !in.rescue.done && in.rescue.err == nil:
+	case in.rescue.wants(s):
 		if s.behindKeepers(r.depot.polls.wanted()) { // The lost device's last additions may be at another.
 			return false
 		}
 		s.beginTake(in.rescue)
 		return true
-	case !in.taking && !r.listsFolder(), in.refusal != nil && !in.dueAt.IsZero() && !r.clock.Passed(in.dueAt):
+	case in.rescue != nil, !in.taking && !r.listsFolder(), in.refusal != nil && !in.dueAt.IsZero() && !r.clock.Passed(in.dueAt):
 		return false
 	case in.taking || !s.heed():
 		s.beginTake(nil)

@@ -161,7 +161,7 @@ func TestHubsWithNoDepotHaveNoInventory(t *testing.T) {
 	m := w.admit()
 	m.NoteNoDepots(true)
 	if err := m.during(func(ctx context.Context) error {
-		_, err := m.TakeInventories(ctx, circle.IDOf(w.sign), w.kem, inventory.Cut{})
+		_, err := m.TakeInventories(ctx, []StandbyKey{{circle.IDOf(w.sign), w.kem}}, inventory.Cut{}, nil)
 		return err
 	}); err != nil {
 		t.Error(err)

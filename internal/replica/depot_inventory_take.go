@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/hpke"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -29,7 +30,7 @@ var errInventoryWithheld = errors.New("the depot has not supplied all that it li
 
 // Taken says what a rescue has found.
 type Taken struct {
-	// Inventories counts the complete ones. With none, the device is still catching up.
+	// Inventories counts the complete ones, for the standby and at the depot that have most. With none, the device is still catching up.
 	Inventories int
 	// Files counts those that it lists or soon will, and Kept those of them whose content is in the depot.
 	Files, Kept int
@@ -43,17 +44,29 @@ type Taken struct {
 	CutOff bool
 	// Damaged says that a part of one could not be used, so that later changes may be missing.
 	Damaged bool
+	// From names the depots that have given all that they have. Whole says that one of them had first heard from every other keeper.
+	From  []string
+	Whole bool
+}
+
+// A StandbyKey opens the inventories that were kept for one standby, which need no longer serve.
+type StandbyKey struct {
+	ID  circle.DeviceID
+	KEM hpke.PrivateKey
 }
 
 // A rescue is one call of TakeInventories.
 type rescue struct {
-	standby circle.DeviceID
-	key     hpke.PrivateKey
-	cut     inventory.Cut
+	keys []StandbyKey
+	cut  inventory.Cut
 	Taken
 	kept causal.Set
-	done bool
-	err  error
+	// The rest is for the depot that is being asked: keeper's, or any if that is empty. next is the first key that is left, in session.
+	keeper  string
+	next    int
+	session *DepotSession
+	done    bool
+	err     error
 }
 
 // admits reports whether to take a parcel, which was sealed under some heads.
@@ -69,35 +82,25 @@ func (t *take) admits(p *inventory.Part, log *circle.Log, heads []circle.RecordI
 }
 
 // TakeInventories fills a device that a standby has admitted. It takes the members' inventories, and those of the removed devices
-// that are given a time, as the keepers had them before that. It returns once the names are durable, and the content follows without the key.
-func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, key hpke.PrivateKey, cut inventory.Cut) (Taken, error) {
-	x, in := &rescue{standby: standby, key: key, cut: cut}, &r.inventories
-	var until time.Time
-	defer r.PollKeepers()()
-	r.mu.Do(func() {
-		in.rescue, until = x, r.cfg.Now().Add(rescuePatience)
-		r.depot.stir()
-	})
+// that are given a time, as the keepers had them before that. It returns once the names are durable, and the content follows without the keys.
+//
+// Unless the first depot has heard from all the other keepers, tour, which may be nil, is given its name, and yields each other one as the device turns to it.
+func (r *Replica) TakeInventories(ctx context.Context, keys []StandbyKey, cut inventory.Cut, tour func(asked []string) iter.Seq[string]) (Taken, error) {
+	x, in := &rescue{keys: keys, cut: cut}, &r.inventories
 	defer r.mu.Do(func() { in.rescue = nil })
-	err := r.clock.Await(ctx, func() (bool, error) {
-		s := r.depot.open()
-		switch {
-		case r.health.usable() != nil || x.err != nil:
-			return true, cmp.Or(r.health.usable(), x.err)
-		case x.done:
-			return r.hasTaken(), nil
-		case s != nil && s.own == nil, s == nil && r.depot.none:
-			return true, nil
-		case s != nil && s.mayStock():
-			until = r.cfg.Now().Add(rescuePatience)
-		case !r.cfg.Now().Before(until):
-			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
+	err := r.takeFrom(ctx, x, "")
+	if tour != nil && !x.Whole && ctx.Err() == nil && !errors.Is(err, errNoRoom) {
+		for keeper := range tour(x.From) {
+			if next := r.takeFrom(ctx, x, keeper); next == nil || !errors.Is(next, ErrNoDepot) && !errors.Is(next, errInventoryWithheld) {
+				err = next
+			}
+			if x.Whole {
+				break
+			}
 		}
-		r.clock.SignalAt(until)
-		return false, nil
-	})
+	}
 	if err != nil || x.Inventories == 0 {
-		return Taken{Damaged: x.Damaged, CutOff: x.CutOff}, err
+		return Taken{Damaged: x.Damaged, CutOff: x.CutOff, From: x.From, Whole: x.Whole}, err
 	} else if err := r.AcceptFolder(); err != nil {
 		return Taken{}, err
 	}
@@ -119,6 +122,43 @@ func (r *Replica) TakeInventories(ctx context.Context, standby circle.DeviceID, 
 		}
 	}
 	return x.Taken, nil
+}
+
+// takeFrom waits for a session with one keeper's depot, or with any, and for all that it has.
+func (r *Replica) takeFrom(ctx context.Context, x *rescue, keeper string) error {
+	var until time.Time
+	defer r.PollKeepers()()
+	r.mu.Do(func() {
+		x.keeper, x.next, x.done, x.err = keeper, 0, false, nil
+		r.inventories.rescue, until = x, r.cfg.Now().Add(rescuePatience)
+		r.depot.stir()
+	})
+	defer r.mu.Do(func() { x.done = true })
+	return r.clock.Await(ctx, func() (bool, error) {
+		s := r.depot.open()
+		switch wanted := s != nil && x.wants(s); {
+		case r.health.usable() != nil || x.err != nil:
+			return true, cmp.Or(r.health.usable(), x.err)
+		case x.done:
+			return r.hasTaken(), nil
+		case wanted && s.own == nil && s.takesPolls && len(r.log.Serving()) > 0: // It keeps none.
+			x.From = append(x.From, s.name)
+			return true, nil
+		case wanted && s.own == nil, s == nil && r.depot.none && keeper == "":
+			return true, nil
+		case wanted && s.mayStock():
+			until = r.cfg.Now().Add(rescuePatience)
+		case !r.cfg.Now().Before(until), s == nil && r.depot.denier == keeper && keeper != "":
+			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
+		}
+		r.clock.SignalAt(until)
+		return false, nil
+	})
+}
+
+// wants reports whether a session is to take more for the rescue.
+func (x *rescue) wants(s *DepotSession) bool {
+	return x != nil && !x.done && x.err == nil && (x.keeper == "" || x.keeper == s.name)
 }
 
 // hasTaken reports whether the headers that have been taken are durable, and all that can show does.
@@ -148,7 +188,11 @@ type take struct {
 func (s *DepotSession) beginTake(x *rescue) {
 	t, f := &take{rescue: x, own: s.own.Series, opener: parcel.NewOpener(s.r.self, s.r.cfg.inbox())}, new(parcel.Take)
 	if x != nil {
-		t.opener, f.Standby = parcel.NewOpener(x.standby, x.key), x.standby
+		if x.session != s {
+			x.session, x.next = s, 0
+		}
+		key := x.keys[x.next]
+		t.opener, f.Standby, t.result = parcel.NewOpener(key.ID, key.KEM), key.ID, x.Taken
 	}
 	s.take = t
 	s.queue(lane.Bulk, f)
@@ -202,9 +246,9 @@ func (s *DepotSession) chooseBodies() {
 	r, a, t := s.r, &s.r.archive, s.take
 	whole, inventories := t.stock.Whole()
 	sum, have := whole.Sum(), a.log.Frontier.Dots().Union(a.forked())
-	t.bodies, t.result.Inventories = true, inventories
+	t.bodies, t.result.Inventories = true, max(t.result.Inventories, inventories)
 	if t.rescue != nil {
-		have, t.kept = a.kept().Minus(a.missing), sum.Kept
+		have, t.kept = a.kept().Minus(a.missing), t.kept.Union(sum.Kept)
 		for _, p := range whole {
 			if at := t.cut.Date(p); at.After(t.result.AsOf) {
 				t.result.AsOf = at
@@ -318,14 +362,18 @@ func (s *DepotSession) finishTake() {
 		s.pauseStock(errNoRoom)
 		return
 	}
-	if in.taking {
+	last := t.rescue == nil || t.next == len(t.keys)-1
+	if in.taking && last {
 		s.retryStalled()
 		r.closeCheckpoints()
 		in.taking, r.checkpoints.taken = false, r.archive.staging() && !r.checkpoints.local().LacksListed()
 		s.tookAll()
 	}
 	if t.rescue != nil {
-		t.Taken, t.done = t.result, true
+		t.Taken, t.done, t.next = t.result, last, t.next+1
+		if last {
+			t.From, t.Whole = append(t.From, s.name), s.takesPolls && !s.polled.Short && !r.depot.listing.Short
+		}
 		t.Damaged = t.Damaged || len(rest.versions) > 0
 	} else {
 		in.own, s.agreed, s.heeded, s.sound, s.fresh = t.stock.Recall(r.archive.log.Frontier.Dots()), true, false, nil, nil

@@ -85,7 +85,7 @@ func (w *guarded) take(m *node) (taken Taken) {
 	l := w.dial(m)
 	defer l.hangUp()
 	must.Get(0, m.during(func(ctx context.Context) (err error) {
-		taken, err = m.TakeInventories(ctx, circle.IDOf(w.sign), w.kem, inventory.Cut{Before: w.lost, Now: w.now})
+		taken, err = m.TakeInventories(ctx, []StandbyKey{{circle.IDOf(w.sign), w.kem}}, inventory.Cut{Before: w.lost, Now: w.now}, nil)
 		return err
 	}))
 	return taken
@@ -131,7 +131,7 @@ func TestARescueGivesALoneUserTheFolder(t *testing.T) {
 	w.visit(laptop, func() { laptop.put("a/1", []byte("the thief's")) })
 
 	m, taken := w.rescue()
-	if !reflect.DeepEqual(taken, Taken{Inventories: 1, Files: len(files), Kept: len(files), AsOf: taken.AsOf, CutOff: true}) || taken.AsOf.IsZero() {
+	if !reflect.DeepEqual(taken, Taken{Inventories: 1, Files: len(files), Kept: len(files), AsOf: taken.AsOf, CutOff: true, From: []string{"hub"}}) || taken.AsOf.IsZero() {
 		t.Errorf("it has taken %+v", taken)
 	}
 	m.reboot(m.dropIndex)

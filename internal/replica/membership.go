@@ -109,6 +109,7 @@ func (r *Replica) setLog(log *circle.Log) {
 // eviction has been seen once it returns.
 func enterEpoch(r *Replica, log *circle.Log) {
 	shrank := slices.ContainsFunc(r.log.Members(), func(d circle.Device) bool { return !log.Live(d.ID) })
+	r.inventories.followStandbys(r.log, log)
 	r.setLog(log)
 	r.archive.shelf.EndEpoch()
 	if shrank {

@@ -36,7 +36,7 @@ func (p *process) take() {
 	var taken replica.Taken
 	p.recovering, w.ledger.everywhere = true, nil
 	p.block(2*time.Minute, func(ctx context.Context) (err error) {
-		taken, err = p.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, inventory.Cut{Before: x.before, Now: genesis.Add(w.now)})
+		taken, err = p.replica.TakeInventories(ctx, []replica.StandbyKey{{ID: x.by.ID, KEM: x.by.KEM}}, inventory.Cut{Before: x.before, Now: genesis.Add(w.now)}, nil)
 		return err
 	}, func(err error) {
 		w.note(p.device, "take inventories", taken, err)

@@ -44,7 +44,7 @@ func (t target) standbyNotes(alsoGoing []string) (notes []string) {
 
 // staysRescuable reports whether the circle could still be rescued once some keys have gone.
 func (v *view) staysRescuable(going []string) bool {
-	return v.rescuable && slices.ContainsFunc(v.Log.Serving(), func(d circle.Device) bool { return !slices.Contains(going, d.ID.String()) })
+	return slices.ContainsFunc(v.rescuable, func(d circle.Device) bool { return !slices.Contains(going, d.ID.String()) })
 }
 
 // EvictStandbys evicts those of a user's live standbys that have some ids. Without forgo, it refuses if that would lose files.

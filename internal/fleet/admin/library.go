@@ -49,7 +49,7 @@ type view struct {
 	leftLacks   *Partial                     // which names that hub
 	standbys    *standbys                    // once addStandbys has asked
 	arrivals    circle.Arrivals              // once addArrivals has asked
-	rescuable   bool                         // and then: it has a standby that the policy lets admit a machine
+	rescuable   []circle.Device              // and then: the standbys by which a rescue would work
 	memory      func() memory                // for one user's circles
 	listed      int                          // hubs that have it
 	alike       []string                     // the hubs that listed just this dossier

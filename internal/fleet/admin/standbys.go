@@ -12,6 +12,7 @@ import (
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -23,6 +24,8 @@ type Readiness struct {
 	Works  bool   `json:"works"`
 	// Why says what stands in the way, or what is amiss all the same, and the remedy.
 	Why string `json:"why,omitempty"`
+	// Needs has the sites, or the hubs that have no site, without any one of which it would not work.
+	Needs []string `json:"needs,omitempty"`
 	// These are given only for one user.
 	Losses   []string  `json:"losses,omitempty"`   // what evicting the standbys would lose
 	Standbys []Standby `json:"standbys,omitempty"` // the live ones
@@ -115,16 +118,19 @@ func (lib *library) addStandbys(ctx context.Context, partial *Partial, views ...
 	}
 	told := lib.askStandbys(ctx, partial, circles)
 	for _, v := range views {
-		v.standbys, v.rescuable = told, lib.self.register.Rescuing().AllowsRescue() && len(v.Log.Serving()) > 0
+		v.standbys = told
+		v.rescuable = slices.DeleteFunc(v.Log.Serving(), func(d circle.Device) bool {
+			return lib.judge(v.Log, v.User(), told, func(id circle.DeviceID) bool { return id == d.ID }).Obstacle != standby.None
+		})
 	}
 	return partial.orWorse(told.partial)
 }
 
-func (s *standbys) held(id circle.ID, standby circle.DeviceID) wire.Standby {
+func (s *standbys) held(id circle.ID, key circle.DeviceID) wire.Standby {
 	if s == nil {
 		return wire.Standby{}
 	}
-	return s.of[id].Of(share.HomeOf(id, standby))
+	return s.of[id].Of(share.HomeOf(id, key))
 }
 
 // An approved is a machine whose approval a keeper has shown, and whose signature is good.
@@ -156,36 +162,47 @@ func (v *view) approvals() []approved {
 	return v.standbys.approvals(v.Log.ID(), v.Log.Enrolment().Root)
 }
 
-// judge says whether one of a circle's serving standbys could be had.
-func (rs *Rescues) judge(r *Readiness, id circle.ID, serving []circle.DeviceID, told *standbys) {
-	list := rs.lists.Hubs()
-	var best wire.Standby
-	for _, standby := range serving {
-		if held := told.held(id, standby); len(held.Holders) > len(best.Holders) {
-			best = held
-		}
-	}
-	silent := len(slices.DeleteFunc(keepers.Of(list, id), func(h org.Hub) bool { return !slices.ContainsFunc(told.silent, h.Is) }))
-	switch needed := share.Needed(list); {
-	case !rs.self.register.Rescuing().AllowsRescue():
-		r.Why = "the organisation's policy allows no rescues: `lockbox admin policy --standby on` does"
-	case len(serving) == 0:
-		r.Why = "it has no standby: the user makes one with `lockbox standby on`"
-	case rs.self.register.Standing(r.User).Suspended():
-		r.Why = "the user is suspended"
-	case len(best.Holders)+silent < needed:
-		r.Why = "too few keepers have a piece of its standby's share: run `lockbox admin restore-shares`, or have the user run `lockbox standby on`"
-	case len(best.Holders) < needed:
+// judge says whether a circle could be rescued, by some standbys alone.
+func (lib *library) judge(log *circle.Log, user string, told *standbys, by func(circle.DeviceID) bool) standby.Readiness {
+	return standby.Prospects{
+		Log: log, List: lib.lists.Hubs(), Allowed: lib.self.register.Rescuing().AllowsRescue(), Suspended: lib.self.register.Standing(user).Suspended(),
+		Held: func(id circle.DeviceID) standby.Held {
+			if held := told.held(log.ID(), id); by(id) {
+				return standby.Held{Holders: held.Holders, Stale: held.Stale}
+			}
+			return standby.Held{}
+		},
+	}.Judge()
+}
+
+func anyStandby(circle.DeviceID) bool { return true }
+
+var obstacles = map[standby.Obstacle]string{
+	standby.Forbidden:     "the organisation's policy allows no rescues: `lockbox admin policy --standby on` does",
+	standby.NoStandby:     "it has no standby: the user makes one with `lockbox standby on`",
+	standby.EarlierPhrase: "it has no standby of its present phrase: the user makes one with `lockbox standby on`",
+	standby.Suspended:     "the user is suspended",
+	standby.LogFull:       "its log is full: have the user remove the device that signed most, or run `lockbox init --new-circle`",
+	standby.TooFewPieces:  "too few keepers have a piece of its standby's share: run `lockbox admin restore-shares`, or have the user run `lockbox standby on`",
+}
+
+// judge fills in whether a rescue would work, and why not.
+func (rs *Rescues) judge(r *Readiness, log *circle.Log, told *standbys) {
+	list, judged := rs.lists.Hubs(), rs.logs.judge(log, r.User, told, anyStandby)
+	r.Works, r.Why, r.Needs = judged.Obstacle == standby.None, obstacles[judged.Obstacle], judged.Needs
+	silent := len(slices.DeleteFunc(keepers.Of(list, log.ID()), func(h org.Hub) bool { return !slices.ContainsFunc(told.silent, h.Is) }))
+	switch {
+	case judged.Obstacle == standby.TooFewPieces && judged.Pieces+silent >= share.Needed(list):
 		r.Why = "too few of its keepers answer"
-	case best.Stale:
-		r.Works, r.Why = true, "a former root key or former keepers may know its standby's share: have the user run `lockbox standby on`"
-	default:
-		r.Works = true
+	case judged.Obstacle == standby.NoStandby && log.Len() > 0 && len(log.Members()) == 0:
+		r.Why = "it has no device and no standby. If one was evicted in the last 30 days, and not by an admin, `lockbox admin restore-shares` brings it back"
+	case r.Works && judged.Stale:
+		r.Why = "a former root key or former keepers may know its standby's share: have the user run `lockbox standby on`"
 	}
 }
 
-// Readiness describes each circle of a user that has not ended. With no user it lists, on the hubs' word,
-// the fleet's circles that have a member and could not be rescued, or should have a new standby. The error may be a *Partial.
+// Readiness describes each circle of a user that has not ended. With no user it lists the fleet's circles that could not be
+// rescued, or should have a new standby. One with no key left counts unless its user has another, or has been offboarded. The error may be a *Partial.
 func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, error) {
 	if _, err := rs.pool.consult(ctx); err != nil { // Another admin may have just changed the policy.
 		return nil, err
@@ -203,16 +220,13 @@ func (rs *Rescues) Readiness(ctx context.Context, user string) ([]Readiness, err
 			continue
 		}
 		r := Readiness{User: v.User(), Circle: v.Log.ID().String(), Losses: v.standbyLosses()}
-		var serving []circle.DeviceID
 		for _, d := range v.Log.Standbys() {
-			if r.Standbys = append(r.Standbys, v.standby(d)); v.Log.Serves(d.ID) {
-				serving = append(serving, d.ID)
-			}
+			r.Standbys = append(r.Standbys, v.standby(d))
 		}
 		for _, a := range v.approvals() {
 			r.Rescues = append(r.Rescues, Rescue{a.Name, a.Machine.Device.String(), a.by.Name, a.Time.Time(), a.Released.Time()})
 		}
-		rs.judge(&r, v.Log.ID(), serving, v.standbys)
+		rs.judge(&r, v.Log, v.standbys)
 		all = append(all, r)
 	}
 	return all, partial.Err()
@@ -228,23 +242,24 @@ func (rs *Rescues) unready(ctx context.Context) ([]Readiness, error) {
 	if err != nil {
 		return nil, err
 	}
+	settled := c.usersWithACircle()
+	stranded := func(one *counted) bool { return !settled[dossier.Fold(one.User)] && one.has(circle.Evicted) }
+	// Only a log says whether a standby serves, or an offboarding has ended the circle.
+	if err := c.fetch(ctx, rs.logs, func(one *counted) bool { return one.has(circle.Standby) || stranded(one) }); err != nil {
+		return nil, err
+	}
 	var circles []circle.ID
-	live := map[circle.ID][]circle.DeviceID{}
 	for id, one := range c.circles {
-		for _, d := range one.Devices {
-			if d.State == circle.Standby {
-				live[id] = append(live[id], d.ID)
-			}
-		}
-		if live[id] != nil {
+		if one.has(circle.Standby) {
 			circles = append(circles, id)
 		}
 	}
+	c.partial = rs.logs.addUnheard(ctx, c.partial, func() []*wire.Counts { return []*wire.Counts{c.counts(nil)} })
 	told, all := rs.logs.askStandbys(ctx, c.partial, circles), []Readiness{}
 	for id, one := range c.circles {
 		r := Readiness{User: one.User, Circle: id.String()}
-		rs.judge(&r, id, live[id], told)
-		if r.Why != "" && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.State == circle.Member }) {
+		rs.judge(&r, rs.logs.dossier(id).Log, told)
+		if r.Why != "" && (one.has(circle.Member) || (one.has(circle.Standby) || stranded(one) && rs.self.register.Rescuing().AllowsRescue()) && !rs.logs.isClosed(id)) {
 			all = append(all, r)
 		}
 	}

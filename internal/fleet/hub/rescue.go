@@ -29,6 +29,9 @@ var (
 	errNoStandbyPiece = wire.Refuse(wire.Unreachable, "it has no piece of the standby's share")
 )
 
+// maxFormerPieces keeps an answer within a frame, however many standbys a thief has made.
+const maxFormerPieces = 256
+
 // A suit is one machine's request, for as long as it is connected.
 type suit struct {
 	machine  share.Home
@@ -233,8 +236,22 @@ func (s *shares) release(ctx context.Context, r *room, su *suit, approval share.
 	} else if err = errors.Join(err, s.recordRescue(r, rescue, by)); err != nil {
 		return nil, s.failed(err)
 	}
+	if !su.conn.Before6() {
+		given.Pieces = append(given.Pieces, s.formerPieces(r.dossier().Log)...)
+	}
 	given.Records = r.dossier().Log.Since(nil)
 	return given, nil
+}
+
+// formerPieces returns those of the standbys that no longer serve. Their keys admit nobody, and open the inventories that were kept for them.
+func (s *shares) formerPieces(log *circle.Log) (pieces []wire.StandbyPiece) {
+	for _, id := range slices.DeleteFunc(log.EveryStandby(), log.Serves) {
+		e, _ := s.get(share.HomeOf(log.ID(), id)) // A failing disk counts as a lost piece.
+		if servesRescue(e) {
+			pieces = append(pieces, wire.StandbyPiece{Ticket: e.Ticket, Piece: *e.Piece, Lodged: e.Standby.Lodged})
+		}
+	}
+	return pieces[max(0, len(pieces)-maxFormerPieces):]
 }
 
 func servesRescue(e *vault.Entry) bool { return e != nil && e.Standby != nil && e.Current() }

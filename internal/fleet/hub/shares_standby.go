@@ -16,8 +16,8 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-// ticketOutlasts is how long the root key and the phrase can undo a standby's eviction.
-const ticketOutlasts = 30 * 24 * time.Hour
+// pieceOutlasts is how long a rescue can still open the inventories of a standby that has been evicted.
+const pieceOutlasts = 30 * 24 * time.Hour
 
 // entitled reports whether keepers are to hold pieces for a key: a member's own, or those of a live standby.
 func entitled(log *circle.Log, t share.Ticket) bool {
@@ -149,18 +149,21 @@ func (s *shares) recallStandby(ctx context.Context, r *room, t share.Ticket) err
 
 // retired reports whether an entry is that of a standby which has been removed. The hub may have handed its log over since.
 func (s *shares) retired(e *vault.Entry) bool {
-	return e.Standby != nil && (s.knowsRemoved(e.Account.Home) || e.Standby.Removed != 0 && e.Piece == nil)
+	if e.Standby == nil {
+		return false
+	}
+	device, known := s.store.dossier(e.Account.Home.Circle).Log.Device(e.Account.Home.Device)
+	return isGone(device) || e.Standby.Removed != 0 && !known
 }
 
-// retire erases the piece of a standby that is no longer live, and in time its ticket. It reports a change.
+// retire dates the removal of a standby, and erases its piece and ticket once they have outlasted that. It reports a change.
 func (s *shares) retire(e *vault.Entry) bool {
 	order, _ := s.register.Order(s.store.dossier(e.Account.Home.Circle).Log)
-	news := e.Piece != nil || e.Standby.Removed == 0
+	news := e.Standby.Removed == 0
 	if news {
-		e.DropPiece()
 		e.Standby.Removed = now()
 	}
-	if e.Ticket != nil && (order != nil || time.Since(e.Standby.Removed.Time()) > ticketOutlasts) {
+	if e.Ticket != nil && (order != nil || time.Since(e.Standby.Removed.Time()) > pieceOutlasts) {
 		e.Erase()
 		return true
 	}

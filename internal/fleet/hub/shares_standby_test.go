@@ -129,7 +129,7 @@ func TestAStandbysShareFollowsItsKeepers(t *testing.T) {
 	}
 }
 
-func TestAnEvictedStandbysTicketOutlastsItsPiecesByThirtyDays(t *testing.T) {
+func TestAnEvictedStandbysPiecesAndTicketOutlastItByThirtyDays(t *testing.T) {
 	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
 		l := lose(t, o)
 		o.Check(l.laptop.Evict(&hubtest.Device{ID: l.standby.Home.Device}))
@@ -145,7 +145,7 @@ func TestAnEvictedStandbysTicketOutlastsItsPiecesByThirtyDays(t *testing.T) {
 			}
 			o.Pass(step.wait)
 			restart(o, o.Hubs...)
-			l.expectHeld(0, step.tickets)
+			l.expectHeld(step.tickets, step.tickets)
 		}
 	})
 }

@@ -24,7 +24,7 @@ const (
 )
 
 func testimony(e *vault.Entry) wire.Testimony {
-	if e == nil || !e.Current() {
+	if e == nil || !e.Current() || e.Standby != nil && e.Standby.Removed != 0 {
 		return wire.Testimony{}
 	}
 	ticket, _ := e.Ticket.Peek() // It was checked when the piece came.
@@ -229,7 +229,11 @@ func (s *shares) tend(ctx context.Context, home share.Home) error {
 	e, err := s.get(home)
 	if e != nil && s.retired(e) {
 		return s.erase(home)
-	} else if e == nil || e.Piece == nil {
+	} else if e != nil && e.Standby != nil && e.Standby.Removed != 0 { // It has been revived.
+		err = s.update(home, func(e *vault.Entry, _ bool) bool { e.Standby.Removed = 0; return true })
+		e.Standby.Removed = 0
+	}
+	if err != nil || e == nil || e.Piece == nil {
 		return err
 	}
 	r := s.store.open(home.Circle)

@@ -9,6 +9,7 @@ import (
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/stakes"
+	"lockbox/internal/rules/standby"
 	"lockbox/internal/shell/device"
 )
 
@@ -19,6 +20,11 @@ type Rescue struct {
 	Why     string `json:"why,omitempty"`     // it would not, and the remedy
 	Standby string `json:"standby,omitempty"` // the id of the key that would admit it
 	Pieces  int    `json:"pieces"`            // keepers that hold a piece of that key's share
+	// Needs has the sites, or the hubs that have no site, without any one of which it would not work.
+	Needs []string `json:"needs,omitempty"`
+	// Rescued says that this device came in by a rescue, and CutShort that the rescue has not ended.
+	Rescued  bool `json:"rescued,omitempty"`
+	CutShort bool `json:"cut_short,omitempty"`
 	// AwaitsFolder says that this device has been rescued, and has yet to be given the folder.
 	AwaitsFolder bool `json:"awaits_folder,omitempty"`
 	// Inventoried is when the hubs last had all the names that this device has, and Kept counts the files whose
@@ -39,7 +45,10 @@ func (r *Rescue) String() string {
 	if !r.Works {
 		return "would not work: " + r.Why
 	}
-	const works = "would work, with your owner phrase and the helpdesk's approval. "
+	works := "would work, with your owner phrase and the helpdesk's approval. "
+	if len(r.Needs) > 0 {
+		works += standby.Unless(r.Needs) + " "
+	}
 	if r.Inventoried.IsZero() {
 		return works + "The hubs keep no files of this device's yet"
 	} else if r.Unlisted > 0 {
@@ -51,18 +60,25 @@ func (r *Rescue) String() string {
 // HasFolder is Serving, but for a device that has been rescued and still waits for the folder.
 func (s Status) HasFolder() bool { return s.Serving() && (s.Rescue == nil || !s.Rescue.AwaitsFolder) }
 
+// MayBeRescued reports whether a rescue may be run on the device: again, or because it has no folder.
+func (s Status) MayBeRescued() bool { return !s.HasFolder() || s.Rescue != nil && s.Rescue.Rescued }
+
 // addRescue adds to a status that has been judged.
 func (s *Status) addRescue(known device.Safety) {
 	r := known.Rescue
 	if known.Log.Enrolment() == nil || !s.Serving() {
 		return
 	}
-	s.Rescue = &Rescue{Allowed: r.Allowed, Works: r.Works, Why: r.Why, Pieces: r.Pieces, AwaitsFolder: r.AwaitsFolder}
+	s.Rescue = &Rescue{Allowed: r.Allowed, Works: r.Works, Why: r.Why, Pieces: r.Pieces, AwaitsFolder: r.AwaitsFolder, Needs: r.Needs, CutShort: r.CutShort}
+	s.Rescue.Rescued = known.Log.Rescued(known.Device)
 	if r.Standby != (circle.DeviceID{}) {
 		s.Rescue.Standby = r.Standby.String()
 	}
 	s.addInventory(known.Inventory)
 	switch {
+	case r.CutShort:
+		s.Problems = append(s.Problems, "This device's rescue was cut short. It may lack files that the hubs keep, and a phrase that a thief has may not have been replaced. "+
+			"Stop it, and run the rescue again. Otherwise `lockbox rescue --empty` goes on without it.")
 	case r.AwaitsFolder && len(s.Members) > 1:
 		s.Notes = append(s.Notes, "This device has been rescued, and gets the folder once another member has been on. If none can be, `lockbox rescue --empty` goes on without it.")
 	case r.AwaitsFolder:
@@ -140,7 +156,7 @@ func (c *Client) AcceptEmpty(ctx context.Context) error {
 }
 
 func (s *circleServer) acceptEmpty(*http.Request) (struct{}, error) {
-	if !s.device.Status().Rescue.AwaitsFolder {
+	if r := s.device.Status().Rescue; !r.AwaitsFolder && !r.CutShort {
 		return struct{}{}, badRequest("this device is not waiting for its folder after a rescue")
 	}
 	return struct{}{}, s.device.AcceptEmptyFolder()

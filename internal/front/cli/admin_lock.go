@@ -45,14 +45,21 @@ type adminRestoreSharesCmd struct {
 
 func (c *adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
+		users, unrevived := a.Locking.ReviveStandbys(ctx)
+		for _, user := range users {
+			e.notef("%s has no device left, and their standby had been evicted. It is back, so their owner phrase and an approval rescue their files.", user)
+		}
 		homes, err := a.Locking.RestoreShares(ctx, c.Without...)
-		return answered(err, func() error {
-			return e.result(map[string]int{"restored": homes}, func() {
+		return cmp.Or(answered(err, func() error {
+			return e.result(struct {
+				Restored int      `json:"restored"`
+				Revived  []string `json:"revived,omitempty"`
+			}{homes, users}, func() {
 				e.printf("Restored the shares of %s.", text.Count(homes, "device"))
 				e.printf("If every hub lost a device's share, it must first try to unlock. Run this again for those that wake later.")
 				e.printf("The owner of such a device then runs `lockbox unlock`, and gives their phrase.")
 			})
-		})
+		}), unrevived)
 	})
 }
 

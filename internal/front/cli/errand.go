@@ -84,7 +84,7 @@ func (r *errand) do(ctx context.Context) (err error) {
 			}
 		}
 	case web.Rescue:
-		if s, _ := r.client.Status(ctx); s.HasFolder() {
+		if s, _ := r.client.Status(ctx); !s.MayBeRescued() {
 			return web.ErrSetUp
 		} else if _, err := stopDevice(ctx, r.cfg.Home); err != nil {
 			return err

@@ -40,11 +40,14 @@ func (r *errand) rescue(ctx context.Context) error {
 			}
 		},
 	}.Run(ctx, r.cfg)
-	if done.Taken.Later+done.Taken.Unkept.Count > 0 || done.Taken.Damaged || done.Taken.CutOff {
-		r.outcome.Notes = append(r.outcome.Notes, cautionsOf(done.Taken)...)
+	if err == nil {
+		r.outcome.Notes = append(r.outcome.Notes, cautionsOf(done)...)
+	}
+	if done.NoStandby != nil {
+		r.outcome.Notes = append(r.outcome.Notes, api.NoStandby(done.NoStandby))
 	}
 	if done.PhraseKnown {
-		r.outcome.Notes = append(r.outcome.Notes, "A lost device has admitted keys since you last had it, which are evicted too. "+api.PhraseKnown)
+		r.outcome.Notes = append(r.outcome.Notes, phraseKnown)
 	}
 	return explainRescue(err)
 }

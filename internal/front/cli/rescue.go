@@ -13,7 +13,6 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/front/api"
 	"lockbox/internal/front/service"
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/device"
@@ -49,6 +48,8 @@ type rescued struct {
 	Later int       `json:"later,omitempty"`
 	// CutOff says that the hubs have more of those devices' work, from after their times, which was not taken.
 	CutOff bool `json:"cut_off,omitempty"`
+	// Unasked has the addresses of the hubs that may keep a later folder.
+	Unasked []string `json:"not_asked,omitempty"`
 	// PhraseKnown says that a thief has had the phrase, and PhraseChanged that it has been replaced for that.
 	PhraseKnown   bool `json:"phrase_known,omitempty"`
 	PhraseChanged bool `json:"phrase_changed,omitempty"`
@@ -105,6 +106,9 @@ func (c *rescueCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 	} else if errors.Is(err, device.ErrStandbyTooNew) {
 		return fmt.Errorf("%w. To give up those files instead, add --forgo", err)
 	} else if err != nil {
+		if done.PhraseKnown && done.Device != (circle.DeviceID{}) {
+			e.notef("%s", phraseKnown)
+		}
 		return explainRescue(err)
 	}
 	passed := losses.passedBut(done.Admitted)
@@ -148,7 +152,10 @@ func explainRescue(err error) error {
 	case errors.Is(err, unlock.ErrWrongPhrase):
 		return fmt.Errorf("%w: check your name, and that the phrase is your newest", err)
 	case errors.Is(err, unlock.ErrNoStandby):
-		return fmt.Errorf("%w: run `lockbox invite` on one of your devices", err)
+		return fmt.Errorf("%w: run `lockbox invite` on one of your devices. If all are lost, and the standby was evicted in the last 30 days, "+
+			"have the helpdesk evict them and an admin run `lockbox admin restore-shares`", err)
+	case errors.Is(err, circle.ErrFull):
+		return fmt.Errorf("the circle has its limit of %d devices: run this again, and say that one of them is lost", circle.MaxMembers)
 	case errors.Is(err, unlock.ErrSuspended), errors.Is(err, unlock.ErrOffboarded):
 		return fmt.Errorf("%w, so there is no rescue: ask your helpdesk", err)
 	}
@@ -160,7 +167,7 @@ func describeRescue(done device.Rescued, passed []circle.Device) rescued {
 		joined: joined{Circle: done.Circle.String(), Device: done.Device.String(), Standby: done.Standby}, Evicted: []string{},
 		Filled: done.Filled, PhraseKnown: done.PhraseKnown, PhraseChanged: done.PhraseChanged,
 		Files: done.Taken.Files, Kept: done.Taken.Kept, Damaged: done.Taken.Damaged, AsOf: done.Taken.AsOf, Later: done.Taken.Later,
-		Unkept: done.Taken.Unkept.Count, CutOff: done.Taken.CutOff,
+		Unkept: done.Taken.Unkept.Count, CutOff: done.Taken.CutOff, Unasked: done.Unasked,
 	}
 	for _, d := range done.Evicted {
 		r.Evicted = append(r.Evicted, d.ID.String())
@@ -195,8 +202,12 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 		e.printf("It lists %s, and fetches %d of them from the hubs once it runs. The rest can come only from another member: any that none has leave the folder, and `lockbox verify` names them.",
 			text.Count(taken.Files, "file"), taken.Kept)
 	}
-	for _, note := range cautionsOf(done.Taken) {
+	for _, note := range cautionsOf(done) {
 		e.printf("%s", note)
+	}
+	if unkept := done.Taken.Unkept; unkept.Count > 0 {
+		e.printf("The hubs did not keep the latest save of %s for a rescue. What was deposited for another device comes once this one runs. "+
+			"`lockbox status` then says what is still missing.", unkept)
 	}
 	for _, d := range passed {
 		e.printf("Nothing was taken from %s. For its work, run this again today with `--before %s=TIME`, before you start the device.", d.Name, text.ShortID(d.ID.String()))
@@ -204,17 +215,23 @@ func (c *rescueCmd) show(e *env, done device.Rescued, passed []circle.Device, cf
 	e.showNextStep(done.Membership, cfg)
 }
 
+const phraseKnown = "A lost device has admitted keys since you last had it, which are evicted too. " + api.PhraseKnown
+
 // cautionsOf says how the folder may differ from the one that its user last saw.
-func cautionsOf(taken replica.Taken) (notes []string) {
-	if taken.Inventories > 0 {
+func cautionsOf(done device.Rescued) (notes []string) {
+	taken := done.Taken
+	if taken.Inventories > 0 && done.Unasked == nil {
 		notes = append(notes, "The hubs had the folder as of "+text.Time(taken.AsOf)+". Later saves can come only from another member.")
+	} else if taken.Inventories > 0 {
+		notes = append(notes, "The hubs that answered had the folder as of "+text.Time(taken.AsOf)+".")
+	}
+	if done.Unasked != nil {
+		notes = append(notes, "These hubs could not be asked for your files, and may have more: "+text.Safe(strings.Join(done.Unasked, ", "))+
+			". If anything is missing, stop this device and run the rescue again once they are back. A hub with no depot, or of 0.3.1 or earlier, has none to give.")
 	}
 	if taken.CutOff {
 		notes = append(notes, "The hubs also have work of a lost device that their clocks date after the time that you gave. It was not taken. "+
 			"If nobody else has had that device, run the rescue again today with `--before DEVICE=now`, before you start this one.")
-	}
-	if taken.Unkept.Count > 0 {
-		notes = append(notes, api.Unkept(taken.Unkept)+" `lockbox status` says what is still missing.")
 	}
 	if taken.Later > 0 {
 		notes = append(notes, "The folder has "+text.Count(taken.Later, "change")+" that a lost device made after the time that you gave, and passed to another member. "+

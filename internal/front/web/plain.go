@@ -57,6 +57,7 @@ var advice = [][2]string{
 	{"`lockbox restore --device * --since *`", "“Undo changes”"},
 	{", first with `--dry-run`", ""},
 	{"`lockbox rescue --empty` goes on without it", "choose “Go on without it”"},
+	{"run the rescue again today with `--before DEVICE=now`, before you start this one", "run the rescue again, and take all of its work"},
 	{"run `lockbox standby on`", "choose “Be ready for a rescue”"},
 	{"run `lockbox rescue --org * --user * --name NAME`", "choose “Get my folder back” on the first page here"},
 	{"compare `lockbox log` on both", "compare “Circle” on both"},

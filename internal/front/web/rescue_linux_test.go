@@ -2,6 +2,8 @@ package web
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -85,7 +87,7 @@ func TestARescueWithNoTerminalAndAHubDown(t *testing.T) {
 	b.refused("both a date and a time")
 	b.setTime("[type=datetime-local]", nextSecond())
 	b.press("Finish")
-	b.sees("fresh " + hostile + " is ready")
+	b.sees("fresh "+hostile+" is ready", "had the folder as of", "could not be asked", company.Hubs[0].Addr)
 	helpdesk.sees("came in by a rescue", "Approved by desk")
 	b.press("Go to the overview")
 	wantContent(t, fresh, "thesis", "chapter one")
@@ -189,4 +191,77 @@ func TestARescueThatPassedOverTheLaptopIsRunAgain(t *testing.T) {
 	b.sees("fresh is ready")
 	b.lacks("has no folder yet")
 	wantContent(t, fresh, "thesis", "chapter one")
+}
+
+func TestARescueThatWasGivenTooEarlyATimeSaysSoAndIsRunAgain(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, devices := rescuable(w, "ada", "laptop", "desktop")
+	lost := devices[0]
+	lost.Put("thesis", "chapter one")
+	lost.Await("has left it for a rescue", func(api.Status) bool { return lost.Sleep().Rescue.Kept == 1 })
+	devices[1].Stop()
+	early := nextSecond()
+	lost.Save("slides", "from the train")
+	lost.Await("has left that too", func(api.Status) bool { return lost.Sleep().Rescue.Kept == 2 })
+	film := strings.Repeat("a long film ", 30<<20/12) // Too large to be kept for a rescue.
+	lost.Deposit("film", film)
+	lost.Await("has named it", func(api.Status) bool { return lost.Sleep().Rescue.Unlisted == 0 })
+	lost.Kill()
+	company.Admin.Run("admin", "evict", "ada", "laptop", "--yes")
+
+	fresh := newUser(t, w, "ada")
+	b := launch(t, w, "ada", fresh)
+	ask := func(button string) {
+		b.press(button)
+		b.retype("The address of a hub", company.Hubs[0].Addr)
+		b.retype("Your name", "ada")
+		b.retype("Owner phrase", lost.Phrase)
+		b.retype("What to call", "fresh")
+		b.enter()
+	}
+	ask("Get my folder back")
+	b.sees("Call your helpdesk")
+	company.Admin.Run("admin", "approve-rescue", "ada", "--yes", "--code", b.eval(`document.getElementById("code").innerText`))
+	b.sees("Which devices are lost?")
+	b.setTime("#when-"+lost.ID, early)
+	b.press("Finish")
+	b.sees("fresh is ready", "The hubs had the folder as of", "It was not taken")
+	b.lacks("--before")
+
+	ask("run the rescue again")
+	b.sees("Which devices are lost?")
+	b.eval(fmt.Sprintf(`String(document.querySelector("[name=all-%s]").checked = true)`, lost.ID))
+	b.press("Finish")
+	b.sees("fresh is ready", "The hubs had the folder as of")
+	b.lacks("It was not taken")
+	b.lacks("did not keep")
+	wantContent(t, fresh, "slides", "from the train")
+	wantContent(t, fresh, "film", film)
+}
+
+func TestTheConsolePromisesNoRescueOnceTheHubsHaveLostTheShare(t *testing.T) {
+	t.Parallel()
+	w := proctest.New(t)
+	company, devices := rescuable(w, "ada", "laptop")
+	devices[0].Kill()
+	desk := appoint(w, company, "desk", "helpdesk")
+	for _, hub := range company.Hubs {
+		hub.Kill()
+	}
+	for _, hub := range company.Hubs {
+		if err := os.RemoveAll(filepath.Join(hub.Home, "standbys")); err != nil {
+			t.Fatal(err)
+		}
+		hub.Up()
+	}
+	helpdesk := openPerson(t, w, desk, "ada")
+	helpdesk.sees("They could not be rescued")
+	helpdesk.press("Evict laptop")
+	helpdesk.sees("No member would be left")
+	helpdesk.lacks("A rescue still gets")
+	helpdesk.press("Evict the last device")
+	helpdesk.press("Fleet")
+	helpdesk.press("Who could not be rescued")
+	helpdesk.sees("ada", "have a piece of its standby's share")
 }

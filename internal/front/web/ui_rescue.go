@@ -38,7 +38,7 @@ func (x *rescue) state() (w Waiting, o Outcome, ended bool) {
 
 func (s *setup) mayRescue(ctx context.Context) error {
 	status, _ := s.home.Client().Status(ctx)
-	if isLocked(status) || status.HasFolder() {
+	if isLocked(status) || !status.MayBeRescued() {
 		return ErrSetUp
 	}
 	return nil
@@ -128,10 +128,16 @@ func (s *setup) finish(r *http.Request) (string, error) {
 	e.Lost, e.Accepted = map[string]time.Time{}, r.PostForm["accept"]
 	for _, d := range asked.Devices {
 		ticked, given := r.PostForm.Get("lost-"+d.ID) != "", r.PostForm.Get("when-"+d.ID)
-		if !ticked && given == "" {
+		all := r.PostForm.Get("all-"+d.ID) != ""
+		if !ticked && given == "" && !all {
 			continue
 		}
 		when, err := parseLocalTime(given)
+		if all && given == "" {
+			when, err = time.Time{}, nil
+		} else if all {
+			err = errors.New("either give a time, or take all of its work")
+		}
 		if !ticked {
 			err = errors.New("you have given a time, so tick that it is lost, or else clear the time")
 		}

@@ -57,6 +57,22 @@ func (l *Log) Join(id DeviceID, name string, kem []byte, sponsor DeviceID, owner
 	return l.draft(Body{Kind: Join, Subject: id, Name: name, KEM: kem, Member: sponsor, Owner: owner})
 }
 
+// JoinByRescue is Join for a standby's newcomer, which is about to evict so many members. It has some room
+// that no other join may use, since its user has no device on which to make any.
+func (l *Log) JoinByRescue(id DeviceID, name string, kem []byte, standby DeviceID, owner org.Key, going int) (*Draft, error) {
+	if len(l.members)-going >= MaxMembers {
+		return nil, ErrFull
+	} else if !l.HasRoomForRescue() {
+		return nil, ErrLogFull
+	}
+	return l.draft(Body{Kind: Join, Subject: id, Name: name, KEM: kem, Member: standby, Owner: owner})
+}
+
+// HasRoomForRescue reports whether JoinByRescue would let a machine take a lost one's place.
+func (l *Log) HasRoomForRescue() bool {
+	return l.Len() < MaxRescued || l.graph().whole().standingRecords() < MaxRescued
+}
+
 // RoomFor says why a device may not join, if it may not. A sponsor that went past
 // these limits would sign records that other members decline as a flood.
 func (l *Log) RoomFor(id DeviceID) error { return l.room(id, len(l.members)+len(l.Standbys())) }

@@ -117,7 +117,7 @@ func (f *fold) describe(id DeviceID) Device {
 	} else if f.isStandby(id) {
 		state = Standby
 	}
-	n := f.nodes[f.latest(grants)]
+	n := f.behind(f.latest(grants))
 	return Device{ID: id, Name: n.Name, KEM: n.KEM, State: state, Sponsor: n.Member, Reason: reason, Standby: f.isStandby(id)}
 }
 

@@ -125,6 +125,8 @@ func (g *graph) authorise(n *node, past set) error {
 		}
 	}
 	switch {
+	case n.revives():
+		return then.checkRevival(n)
 	case n.Rivals != nil && !slices.Equal(n.Rivals, then.rivals()):
 		return ErrWrongPhrase
 	case n.Kind == Leave && then.standing(device(n.Subject)) == nil:

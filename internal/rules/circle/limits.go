@@ -19,4 +19,6 @@ const (
 	// MaxSponsored is the count of such records at which Log.Join stops. The rest
 	// is room for evictions, and for joins that were made apart.
 	MaxSponsored = MaxStanding - 4*MaxMembers
+	// MaxRescued is the count at which Log.JoinByRescue stops.
+	MaxRescued = MaxStanding - 2*MaxMembers
 )

@@ -73,7 +73,7 @@ func (r *Record) Marshal() []byte { return r.raw }
 // signers lists the keys that must sign, in the order of their signatures.
 func (b *Body) signers() []org.Key {
 	keys := make([]org.Key, 0, 3)
-	if b.Kind != Evict {
+	if b.Kind != Evict && !b.revives() {
 		keys = append(keys, org.Key(b.Subject))
 	}
 	if b.hasMember() {
@@ -117,7 +117,7 @@ func (b *Body) checkShape() error {
 	case Found:
 		signed = !member && owner && (!cert || b.Cert.Role == org.User)
 	case Join:
-		signed = member && owner && !cert && b.Member != b.Subject
+		signed = member && owner && !cert && b.Member != b.Subject || !member && !owner && cert && b.Cert.Role.Covers(org.Admin) && b.ForStandby()
 	case Leave:
 		signed = !member && !owner && !cert
 	case Evict:

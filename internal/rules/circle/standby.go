@@ -49,7 +49,7 @@ func (f *fold) isMember(id DeviceID) bool { return f.standing(device(id)) != nil
 
 // serves reports whether the owner key that admitted a live key is still the owner's.
 func (f *fold) serves(id DeviceID) bool {
-	return slices.ContainsFunc(f.standing(device(id)), func(g int) bool { return f.standing(ownerKey(f.nodes[g].Owner)) != nil })
+	return slices.ContainsFunc(f.standing(device(id)), func(g int) bool { return f.standing(ownerKey(f.behind(g).Owner)) != nil })
 }
 
 // Standbys returns the live standbys, sorted by ID, including any that no longer serve.
@@ -101,9 +101,15 @@ func (l *Log) Rescued(id DeviceID) bool {
 
 // Lineage returns a device's first join, the one that its sponsor stood on, and so on back to the founder.
 func (l *Log) Lineage(id DeviceID) (joins []*Record) {
-	at := slices.IndexFunc(l.nodes, func(n *node) bool { return n.grantsDevice() && n.Subject == id })
-	for at >= 0 && l.nodes[at].Kind == Join {
-		joins, at = append(joins, l.nodes[at].Record), l.nodes[at].memberVia[0]
+	first := func(id DeviceID) int {
+		return slices.IndexFunc(l.nodes, func(n *node) bool { return n.grantsDevice() && n.Subject == id })
+	}
+	for at := first(id); at >= 0 && l.nodes[at].Kind == Join; {
+		if n := l.nodes[at]; n.revives() {
+			at = first(n.Subject)
+		} else {
+			joins, at = append(joins, n.Record), n.memberVia[0]
+		}
 	}
 	return joins
 }

@@ -2,11 +2,13 @@ package circle
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
+	"lockbox/internal/rules/org"
 )
 
 func withStandby(l *Log, name, sponsor, phrase string) *Log {
@@ -137,5 +139,67 @@ func TestRescuedGoesByEachSponsorsJoinAtTheTime(t *testing.T) {
 		if l.Rescued(id(name)) != want {
 			t.Errorf("%s: rescued is %t", name, !want)
 		}
+	}
+}
+
+func TestAnAdminRevivesAStandbyOnlyOnceNoMemberIsLeft(t *testing.T) {
+	l := without(withStandby(baseHistory().log(), "S", "A", "phrase1"), "S")
+	revive := func(name string, by *org.Cert) (*Log, error) {
+		d, err := l.Revive(id(name), by)
+		if err != nil {
+			return nil, err
+		}
+		d.Stamp(time.Unix(300, 0))
+		return l.Add(d, key("admin"))
+	}
+	if _, err := revive("S", admins["admin"]); err == nil {
+		t.Error("it is revived beside members")
+	}
+	for _, name := range []string{"A", "B", "C", "L"} {
+		l = without(l, name)
+	}
+	helpdesk := *admins["admin"]
+	helpdesk.Role = org.Helpdesk
+	_, byHelpdesk := l.Revive(id("S"), &helpdesk)
+	_, ofDevice := revive("A", admins["admin"])
+	_, ofStranger := revive("N", admins["admin"])
+	if byHelpdesk == nil || ofDevice == nil || ofStranger == nil {
+		t.Errorf("by a helpdesk: %v; of a device: %v; of a stranger: %v", byHelpdesk, ofDevice, ofStranger)
+	}
+	l = must.Get(Parse(must.Get(revive("S", admins["admin"])).Marshal()))
+	if s, _ := l.Device(id("S")); !l.Serves(s.ID) || s.Sponsor != id("A") || len(l.Members()) > 0 {
+		t.Fatalf("the standby is %+v", s)
+	}
+	if l = withDevice(l, "N", "S", 400); !l.Rescued(id("N")) || len(l.Lineage(id("N"))) != 2 || without(l, "S").HasStandby() {
+		t.Errorf("the members are %q, and the lineage has %d joins", memberNames(l), len(l.Lineage(id("N"))))
+	}
+}
+
+func TestARescueHasRoomWhereAnInviteHasNone(t *testing.T) {
+	l := withStandby(baseHistory().log(), "S", "A", "phrase1")
+	rescue := func(going int) error {
+		_, err := l.JoinByRescue(id("N"), "N", testKEM, id("S"), pub("phrase1"), going)
+		return err
+	}
+	full := l
+	for i := 0; len(full.Members()) < MaxMembers; i++ {
+		full = withDevice(full, fmt.Sprint("D", i), "S", 200)
+	}
+	l, full = full, l
+	if !errors.Is(rescue(0), ErrFull) || rescue(1) != nil {
+		t.Errorf("in a full circle: %v, and in a lost device's place: %v", rescue(0), rescue(1))
+	}
+	var evictions [][]byte
+	for i := range MaxRescued {
+		d := must.Get(full.Evict(id("L"), id("A"), pub("phrase1")))
+		d.Time = int64(i)
+		must.Get(0, d.Sign(key("A"), key("phrase1")))
+		evictions = append(evictions, d.Marshal())
+	}
+	if l = must.Get(full.Merge(evictions[:MaxSponsored])); !errors.Is(l.RoomFor(id("N")), ErrLogFull) || rescue(0) != nil {
+		t.Errorf("at the bound, an invite: %v, and a rescue: %v", l.RoomFor(id("N")), rescue(0))
+	}
+	if l = must.Get(l.Merge(evictions)); l.HasRoomForRescue() || !errors.Is(rescue(0), ErrLogFull) {
+		t.Errorf("past the rescue's own: %v", rescue(0))
 	}
 }

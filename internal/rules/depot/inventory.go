@@ -284,7 +284,7 @@ func (c *Conversation) opener(b *Book, e *entry) *holder {
 	switch {
 	case !e.marks.Inventory || c.standby == circle.DeviceID{}:
 		return e.slipOf(c.device)
-	case b.log.Serves(c.standby) && b.isRescued(c.device):
+	case b.isStandby(c.standby) && b.isRescued(c.device):
 		return e.slipOf(c.standby)
 	}
 	return nil

@@ -8,9 +8,11 @@ import (
 	"crypto/hpke"
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 )
 
@@ -31,14 +33,59 @@ func Derive(owner ed25519.PrivateKey, id circle.ID, s share.Share) *Keys {
 	return &Keys{circle.IDOf(sign), sign, must.Get(hpke.MLKEM768X25519().NewPrivateKey(seed("kem"))), share.Share(seed("box"))}
 }
 
-// Box seals the circle's chunk secret, for the standby's ticket.
-func (k *Keys) Box(chunkSecret [32]byte) []byte { return k.box.Seal(chunkSecret[:]) }
+// A Legacy is what a standby's ticket keeps for it.
+type Legacy struct {
+	ChunkSecret [32]byte
+	// Owners has the owner keys that its own has just replaced. They sign nothing any more, and give the keys of the standbys before it.
+	Owners []ed25519.PrivateKey
+}
+
+// Box seals a Legacy.
+func (k *Keys) Box(l Legacy) []byte {
+	plain := l.ChunkSecret[:]
+	for _, owner := range l.Owners {
+		plain = append(plain, owner.Seed()...)
+	}
+	defer clear(plain)
+	return k.box.Seal(plain)
+}
 
 // Unbox reverses Box.
-func (k *Keys) Unbox(boxed []byte) ([32]byte, error) {
-	secret, err := k.box.Open(boxed)
-	if err != nil || len(secret) != 32 {
-		return [32]byte{}, errors.New("the standby's ticket does not hold the circle's chunk secret")
+func (k *Keys) Unbox(boxed []byte) (Legacy, error) {
+	plain, err := k.box.Open(boxed)
+	if err != nil || len(plain) < 32 || len(plain)%ed25519.SeedSize != 0 {
+		return Legacy{}, errors.New("the standby's ticket does not hold the circle's chunk secret")
 	}
-	return [32]byte(secret), nil
+	l := Legacy{ChunkSecret: [32]byte(plain)}
+	for seed := range slices.Chunk(plain[32:], ed25519.SeedSize) {
+		l.Owners = append(l.Owners, ed25519.NewKeyFromSeed(seed))
+	}
+	return l, nil
+}
+
+// Pieces are what the keepers have given of one standby's share.
+type Pieces struct {
+	Ticket share.Ticket
+	ByHub  map[org.Key]share.Piece
+}
+
+// Open returns the keys that come from an owner key, or from one that it has replaced, directly or not. They are in the order of their
+// pieces, which must be that of their joins. It leaves out a standby with too few pieces, or whose phrase was forgotten.
+func Open(owner ed25519.PrivateKey, all []Pieces) (opened []*Keys) {
+	owners := []ed25519.PrivateKey{owner}
+	for _, p := range slices.Backward(all) {
+		var keys *Keys
+		fits := func(s share.Share) bool {
+			return slices.ContainsFunc(owners, func(owner ed25519.PrivateKey) bool {
+				keys = Derive(owner, p.Ticket.Home.Circle, s)
+				return keys.ID == p.Ticket.Home.Device
+			})
+		}
+		if _, ok := share.Combine(p.ByHub, fits); ok {
+			legacy, _ := keys.Unbox(p.Ticket.Secret) // Without one, it still opens its own inventories.
+			opened, owners = append(opened, keys), append(owners, legacy.Owners...)
+		}
+	}
+	slices.Reverse(opened)
+	return opened
 }

@@ -24,8 +24,8 @@ func id(name string) circle.DeviceID { return circle.IDOf(key(name)) }
 
 func TestKeysNeedThePhraseTheShareAndTheCircle(t *testing.T) {
 	keys, secret := Derive(key("phrase"), circle.ID{1}, share.Share{2}), [32]byte{3}
-	boxed := keys.Box(secret)
-	if got, err := Derive(key("phrase"), circle.ID{1}, share.Share{2}).Unbox(boxed); err != nil || got != secret {
+	boxed := keys.Box(Legacy{ChunkSecret: secret})
+	if got, err := Derive(key("phrase"), circle.ID{1}, share.Share{2}).Unbox(boxed); err != nil || got.ChunkSecret != secret {
 		t.Errorf("the box gives %x, %v", got, err)
 	}
 	for i, other := range []*Keys{
@@ -96,5 +96,29 @@ func TestAnOldPhraseDoesNotShowThatTodaysIsKnown(t *testing.T) {
 	suspects := Loss{Since: map[circle.DeviceID]time.Time{id("laptop"): time.Unix(50, 0)}}.Suspects(log)
 	if len(suspects) != 1 || PhraseKnown(log, suspects) {
 		t.Errorf("the suspects are %s", names(suspects))
+	}
+}
+
+func FuzzLegacy(f *testing.F) {
+	keys := Derive(key("phrase"), circle.ID{1}, share.Share{2})
+	f.Add(make([]byte, 32))
+	f.Add(make([]byte, 64))
+	f.Add(make([]byte, 33))
+	f.Fuzz(func(t *testing.T, plain []byte) {
+		if l, err := keys.Unbox(keys.box.Seal(plain)); err == nil && !bytes.Equal(must.Get(keys.box.Open(keys.Box(l))), plain) {
+			t.Errorf("%x is boxed again as something else", plain)
+		}
+	})
+}
+
+func TestARescueNeedsASiteThatHasTwoOfTheThreePieces(t *testing.T) {
+	for want, sites := range map[string][]string{"[]": {"east", "west", "north"}, "[east]": {"east", "west", "east"}, "[east west]": {"west", "east"}} {
+		var holders []org.Hub
+		for _, site := range sites {
+			holders = append(holders, org.Hub{Site: site})
+		}
+		if got := fmt.Sprint(neededSites(holders, 2)); got != want {
+			t.Errorf("with pieces in %q it needs %s, and not %s", sites, got, want)
+		}
 	}
 }

@@ -116,7 +116,8 @@ func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time
 // stakesOf gathers what this device knows of the files that an eviction puts at risk.
 func (o *Owner) stakesOf(log *circle.Log, target circle.DeviceID, ignored, remaining int) stakes.Eviction {
 	r := o.d.replica
-	e := stakes.Eviction{Name: text.Safe(log.Label(target)), Ignored: ignored, Staying: remaining, Rescuable: len(log.Serving()) > 0}
+	word, list := o.d.keepersWord()
+	e := stakes.Eviction{Name: text.Safe(log.Label(target)), Ignored: ignored, Staying: remaining, Rescuable: readiness(log, word, list).Works}
 	e.Alone, e.Deposited = r.AtStakeOn(target)
 	e.Unheld.Count, e.Unheld.Paths = r.MaybeOnlyOn(target)
 	for _, id := range r.LeftOnlyFor(target) {

@@ -7,6 +7,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
 	"lockbox/internal/shell/hub/wire"
 )
 
@@ -19,8 +20,10 @@ type Readiness struct {
 	Pieces  int
 	// Why is a clause with the remedy, if it does not work or the standby should be replaced all the same.
 	Why string
-	// AwaitsFolder says that this device has been rescued, and has yet to be given the folder.
-	AwaitsFolder bool
+	// Needs has the sites, or hubs, without any one of which it would not work.
+	Needs []string
+	// AwaitsFolder says that this device has been rescued, and has yet to be given the folder. CutShort says that its rescue has not ended.
+	AwaitsFolder, CutShort bool
 }
 
 // keepersWord returns what the hubs have last said of the standbys, or nil, and their list.
@@ -32,41 +35,34 @@ func (d *Device) keepersWord() (*wire.Standbys, *org.HubList) {
 }
 
 func readiness(log *circle.Log, word *wire.Standbys, list *org.HubList) (r Readiness) {
-	const remedy = ": run `lockbox standby on`"
-	if word != nil {
-		policy, _ := org.ParseRescuing(word.Notice, list) // One that does not parse allows nothing.
-		r.Allowed = policy.AllowsRescue()
+	if log.Enrolment() == nil {
+		return Readiness{Why: "rescues need an organisation"}
+	} else if serving := log.Serving(); word == nil && len(serving) > 0 {
+		return Readiness{Standby: serving[len(serving)-1].ID, Why: "no hub has said whether it still holds the standby's share"}
+	} else if word == nil {
+		return Readiness{Why: "the circle has no standby, and no hub has said that the organisation allows one"}
 	}
-	stale := false
-	for _, s := range log.Serving() {
-		held := word.Of(share.HomeOf(log.ID(), s.ID))
-		stale = stale || held.Stale
-		if len(held.Holders) >= r.Pieces {
-			r.Standby, r.Pieces = s.ID, len(held.Holders)
-		}
-	}
-	serving := r.Standby != circle.DeviceID{}
-	switch {
-	case log.Enrolment() == nil:
-		r.Why = "rescues need an organisation"
-	case word == nil && serving:
-		r.Why = "no hub has said whether it still holds the standby's share"
-	case word == nil:
-		r.Why = "the circle has no standby, and no hub has said that the organisation allows one"
-	case !r.Allowed:
-		r.Why = "the organisation has not turned rescues on"
-	case !serving && log.HasStandby():
-		r.Why = "the standby was made with an earlier owner phrase" + remedy
-	case !serving:
-		r.Why = "the circle has no standby" + remedy
-	case r.Pieces < share.Needed(list):
-		r.Why = "too few of the hubs in reach hold a piece of the standby's share. If that lasts" + remedy
-	case stale:
-		r.Works, r.Why = true, "the standby's share was given to a root key or to hubs that have since been replaced"+remedy
-	default:
-		r.Works = true
+	policy, _ := org.ParseRescuing(word.Notice, list) // One that does not parse allows nothing.
+	judged := standby.Prospects{Log: log, List: list, Allowed: policy.AllowsRescue(), Held: func(id circle.DeviceID) standby.Held {
+		held := word.Of(share.HomeOf(log.ID(), id))
+		return standby.Held{Holders: held.Holders, Stale: held.Stale}
+	}}.Judge()
+	r = Readiness{Allowed: policy.AllowsRescue(), Works: judged.Obstacle == standby.None, Standby: judged.Standby, Pieces: judged.Pieces, Needs: judged.Needs}
+	r.Why = obstacles[judged.Obstacle]
+	if r.Works && judged.Stale {
+		r.Why = "the standby's share was given to a root key or to hubs that have since been replaced" + makeAStandby
 	}
 	return r
+}
+
+const makeAStandby = ": run `lockbox standby on`"
+
+var obstacles = map[standby.Obstacle]string{
+	standby.Forbidden:     "the organisation has not turned rescues on",
+	standby.NoStandby:     "the circle has no standby" + makeAStandby,
+	standby.EarlierPhrase: "the standby was made with an earlier owner phrase" + makeAStandby,
+	standby.LogFull:       circle.ErrLogFull.Error(),
+	standby.TooFewPieces:  "too few of the hubs in reach hold a piece of the standby's share. If that lasts" + makeAStandby,
 }
 
 // lodged is standby.Loss.Lodged. It has a standby of which any keeper in reach has a piece.
@@ -84,6 +80,3 @@ func lodged(log *circle.Log, word *wire.Standbys) map[circle.DeviceID]time.Time 
 	}
 	return dates
 }
-
-// AcceptEmptyFolder has a rescued device stop waiting for its folder. If a member has one, that still comes.
-func (d *Device) AcceptEmptyFolder() error { return d.replica.AcceptFolder() }

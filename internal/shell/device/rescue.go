@@ -17,7 +17,6 @@ import (
 	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 	"lockbox/internal/rules/circle"
-	"lockbox/internal/rules/inventory"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/rules/standby"
@@ -69,6 +68,8 @@ type Rescued struct {
 	// Filled says that the device lists the folder, and Taken what the inventories have brought.
 	Filled bool
 	Taken  replica.Taken
+	// Unasked has the addresses of the keepers that may have more of them.
+	Unasked []string
 }
 
 // A rescuer is one run of a Rescue.
@@ -77,7 +78,9 @@ type rescuer struct {
 	Rescued
 	owner ed25519.PrivateKey
 	// by is the standby that admits the machine.
-	by   *standby.Keys
+	by *standby.Keys
+	// keys has those of every standby that the phrase leads to, the oldest first.
+	keys []*standby.Keys
 	loss standby.Loss
 	// now is by the keepers' clocks.
 	now func() time.Time
@@ -97,6 +100,9 @@ func (r Rescue) Run(ctx context.Context, cfg Config) (Rescued, error) {
 		return x.Rescued, err
 	}
 	defer clear(x.by.Sign)
+	for _, k := range x.keys {
+		clear(k.Sign)
+	}
 	d, err := Start(cfg)
 	if err != nil {
 		return x.Rescued, err
@@ -141,6 +147,8 @@ func (x *rescuer) admit(ctx context.Context, cfg Config) (*Key, error) {
 	}
 	if log, err = x.extend(h, log, keys); err != nil {
 		return nil, err
+	} else if err := h.noteRescuing(keys.ID); err != nil {
+		return nil, err
 	} else if again {
 		if err := sidecar.WriteLog(h.Disk, log); err != nil {
 			return nil, err
@@ -149,9 +157,11 @@ func (x *rescuer) admit(ctx context.Context, cfg Config) (*Key, error) {
 		return h.Key, nil
 	}
 	keys.Circle = log.ID()
-	if keys.ChunkSecret, err = x.by.Unbox(ticket.Secret); err != nil {
+	legacy, err := x.by.Unbox(ticket.Secret)
+	if err != nil {
 		return nil, err
 	}
+	keys.ChunkSecret = legacy.ChunkSecret
 	return x.enter(ctx, h, given.List, log, keys, old, oldLog)
 }
 
@@ -249,7 +259,7 @@ func (x *rescuer) weigh(log *circle.Log, self circle.DeviceID, told *unlock.Resc
 		return share.Ticket{}, fmt.Errorf("this home knows of an eviction or a new phrase that the hubs do not, after which %w", unlock.ErrNoStandby)
 	}
 	s := given[slices.IndexFunc(given, func(s unlock.Standby) bool { return s.Ticket.Home.Device == admitter })]
-	x.by = standby.Derive(x.owner, log.ID(), s.Share)
+	x.by, x.keys = standby.Derive(x.owner, log.ID(), s.Share), standby.Open(x.owner, told.Pieces)
 	return s.Ticket, nil
 }
 
@@ -261,7 +271,7 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 		return nil, err
 	}
 	suspects := slices.DeleteFunc(x.loss.Suspects(log), func(d circle.Device) bool { return d.ID == keys.ID })
-	if !x.Forgo && x.loss.Strands(log, x.by.ID, keys.ID) {
+	if !x.Forgo && x.loss.Strands(log, x.by.ID, keys.ID) && !x.hasOlderStandby(log) {
 		return nil, x.tooNew(log)
 	}
 	if len(suspects) > 0 && h.Confirm != nil {
@@ -276,7 +286,8 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 		}
 	}
 	if !log.Live(keys.ID) {
-		join, err := log.Join(keys.ID, keys.Name, keys.KEM.PublicKey().Bytes(), x.by.ID, owner)
+		going := slices.DeleteFunc(slices.Concat(lost, suspects), func(d circle.Device) bool { return d.State != circle.Member })
+		join, err := log.JoinByRescue(keys.ID, keys.Name, keys.KEM.PublicKey().Bytes(), x.by.ID, owner, len(going))
 		if err != nil {
 			return nil, err
 		}
@@ -288,6 +299,14 @@ func (x *rescuer) extend(h *home, log *circle.Log, keys *identity.Keys) (*circle
 	admitted := slices.DeleteFunc(x.loss.Admitted(log), func(d circle.Device) bool { return d.ID == keys.ID }) // The helpdesk may have evicted them.
 	x.Evicted, x.Admitted, x.PhraseKnown = append(lost, suspects...), admitted, standby.PhraseKnown(log, admitted)
 	return h.evictAll(log, x.Evicted, keys.Sign, owner, by)
+}
+
+// hasOlderStandby reports whether the keys open inventories from before the losses.
+func (x *rescuer) hasOlderStandby(log *circle.Log) bool {
+	late := x.loss.Admitted(log)
+	return slices.ContainsFunc(x.keys, func(k *standby.Keys) bool {
+		return !slices.ContainsFunc(late, func(d circle.Device) bool { return d.ID == k.ID })
+	})
 }
 
 func (x *rescuer) tooNew(log *circle.Log) error {
@@ -338,38 +357,4 @@ func (x *rescuer) enter(ctx context.Context, h *home, list *org.HubList, log *ci
 		return nil, nil // Such a home needs none.
 	}
 	return &Key{Local: identity.Export(h.Secret), Share: new(keys.Share()), Spell: e.depositor.Spell}, nil
-}
-
-// settle runs on the started device. It tells the hubs, and replaces a phrase that is known.
-func (x *rescuer) settle(ctx context.Context, d *Device) error {
-	telling, cancel := context.WithTimeout(ctx, rescuePatience)
-	defer cancel()
-	if err := d.Hub().Flush(telling); err != nil {
-		return fmt.Errorf("no hub has confirmed this device's join, or the evictions, so run this again: %w", err)
-	} else if self, _ := d.Log().Device(d.id); self.State != circle.Member {
-		x.Membership = Membership{}
-		return fmt.Errorf("the circle changed during the rescue, and this device is %v: run this again", self.State)
-	}
-	if d.Log().Serves(x.by.ID) {
-		var err error
-		if x.Taken, err = d.replica.TakeInventories(ctx, x.by.ID, x.by.KEM, inventory.Cut{Before: x.loss.Since, Now: x.now()}); err != nil {
-			return fmt.Errorf("this device is a member, but has not got the folder's names, so run this again: %w", err)
-		}
-	}
-	x.Filled, x.Standby = !d.Status().AwaitsFolder, len(d.Log().Serving()) > 0
-	if !x.PhraseKnown || x.NewPhrase == nil || len(d.owner.standbyLosses(d.Log())) > 0 {
-		return nil
-	}
-	proposal, err := d.owner.propose(ctx, x.Phrase, true)
-	if err != nil {
-		return err
-	} else if x.NewPhrase(proposal.Phrase) != nil {
-		return nil // The user has declined, and the result says what is left to do.
-	}
-	change, err := d.owner.ConfirmPhrase(ctx, proposal.ID)
-	if err != nil {
-		return fmt.Errorf("the old phrase is still the owner's, so run `lockbox phrase`: %w", err)
-	}
-	x.PhraseChanged, x.Standby, x.NoStandby = true, change.NoStandby == nil, change.NoStandby
-	return nil
 }

@@ -243,7 +243,8 @@ func TestARescueShutsOutAThiefWhoHasThePhrase(t *testing.T) {
 }
 
 func TestACautiousTimeDoesNotCostALoneUserTheirFiles(t *testing.T) {
-	withStandby(t, 1, func(c *campus) {
+	onCampus(t, 1, func(c *campus) {
+		c.allowRescues(true)
 		laptop, fresh := c.nodes[0], c.add()
 		laptop.put("old", "kept", replica.Saved)
 		cautious := c.rescue(laptop)

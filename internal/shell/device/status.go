@@ -35,6 +35,7 @@ func (d *Device) Status() Status {
 	s.Log, s.Status = d.replicaStatus()
 	word, list := d.keepersWord()
 	s.Rescue = readiness(s.Log, word, list)
+	s.Rescue.CutShort = d.rescueCutShort(s.Log)
 	s.Rescue.AwaitsFolder = s.AwaitsFolder
 	if n := d.net.Load(); n != nil {
 		s.Addrs, s.HubConnected = n.mesh.Addrs(), n.hub != nil && n.hub.Connected()

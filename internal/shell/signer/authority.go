@@ -26,7 +26,7 @@ type Authority interface {
 	Successor() (key org.Key, phrase string, err error)
 	// Adopt signs a choice of hub with the key that was returned last.
 	Adopt(adoption.Choice) (*adoption.Adoption, error)
-	// Standby derives a standby from a share and the owner key that was returned last.
+	// Standby derives a standby from a share and the owner key that was returned last. It inherits the key before that one.
 	Standby(Order) (Standby, error)
 	// SignTicket signs as the last standby.
 	SignTicket(share.Ticket) (share.Signed[share.Ticket], error)
@@ -47,7 +47,7 @@ type Order struct {
 type Standby struct {
 	ID  circle.DeviceID
 	KEM []byte
-	// Boxed is the chunk secret, for its ticket.
+	// Boxed is its legacy, for its ticket.
 	Boxed []byte
 }
 
@@ -96,9 +96,13 @@ func (p *plain) Adopt(c adoption.Choice) (*adoption.Adoption, error) {
 }
 
 func (p *plain) Standby(o Order) (Standby, error) {
-	keys := standby.Derive(p.keys[len(p.keys)-1], o.Circle, o.Share)
+	owner := p.keys[len(p.keys)-1]
+	keys, legacy := standby.Derive(owner, o.Circle, o.Share), standby.Legacy{ChunkSecret: o.ChunkSecret}
+	if replaced := p.keys[max(0, len(p.keys)-2)]; !replaced.Equal(owner) {
+		legacy.Owners = []ed25519.PrivateKey{replaced}
+	}
 	p.standby = keys.Sign
-	return Standby{keys.ID, keys.KEM.PublicKey().Bytes(), keys.Box(o.ChunkSecret)}, nil
+	return Standby{keys.ID, keys.KEM.PublicKey().Bytes(), keys.Box(legacy)}, nil
 }
 
 func (p *plain) SignTicket(t share.Ticket) (share.Signed[share.Ticket], error) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/internal/shell/link"
 )
@@ -71,6 +73,8 @@ type Rescued struct {
 	Arrivals circle.Arrivals
 	// Standbys is never empty. It lacks any that serves and of which too few pieces came.
 	Standbys []Standby
+	// Pieces has all that came, in the order of the joins: those of standbys that no longer serve too.
+	Pieces []standby.Pieces
 	// Ahead is how far their clocks are ahead of this machine's.
 	Ahead time.Duration
 }
@@ -168,12 +172,16 @@ func (a *attempt) run(ctx context.Context) (*Rescued, error) {
 		best = cmp.Or(rescued, best)
 		if best == nil && err != nil {
 			return nil, err
-		} else if best != nil && (!pending || len(best.Standbys) == len(best.Log.Serving())) {
+		} else if best != nil && (!pending || best.lacksNoPiece()) {
 			return best, nil
 		} else if best != nil && enough == nil { // The last keeper may have a piece of another standby.
 			enough = time.After(roundTime)
 		}
 	}
+}
+
+func (r *Rescued) lacksNoPiece() bool {
+	return len(r.Standbys) == len(r.Log.Serving()) && !slices.ContainsFunc(r.Pieces, func(p standby.Pieces) bool { return len(p.ByHub) < share.Needed(r.List) })
 }
 
 func (a *attempt) isApproved() bool {
@@ -260,8 +268,8 @@ func (a *attempt) combine(given map[org.Key]*wire.Rescued) *Rescued {
 	if user := rescued.Log.Enrolment(); user == nil || user.Root != a.List.Root {
 		return nil
 	}
-	for _, d := range rescued.Log.Serving() {
-		home, pieces := share.HomeOf(a.circle, d.ID), map[org.Key]share.Piece{}
+	for _, id := range rescued.Log.EveryStandby() {
+		home, pieces := share.HomeOf(a.circle, id), map[org.Key]share.Piece{}
 		var s Standby
 		var lodged share.Time
 		for hub, m := range given {
@@ -271,7 +279,12 @@ func (a *attempt) combine(given map[org.Key]*wire.Rescued) *Rescued {
 				}
 			}
 		}
-		if lodged != 0 {
+		if len(pieces) > 0 {
+			rescued.Pieces = append(rescued.Pieces, standby.Pieces{Ticket: s.Ticket, ByHub: pieces})
+		}
+		if !rescued.Log.Serves(id) {
+			continue
+		} else if lodged != 0 {
 			s.Lodged = lodged.Time()
 		}
 		if whole, fits := share.Combine(pieces, func(candidate share.Share) bool { return a.Fits(home, candidate) }); fits {

@@ -36,8 +36,10 @@ func TestAKeeperOf031IsGivenNoPieceUntilItIsUpgraded(t *testing.T) {
 	}
 	c := newCompany(t, 3, "laptop")
 	laptop, old := c.devices[0], c.Hubs[2] // Rescues begin at that one.
-	laptop.Kill()
 	old.Kill()
+	laptop.Save("thesis", "chapter one")
+	keeps(laptop, 1)
+	laptop.Kill()
 	old.Program = release
 	old.Up() // It is put back with its disk, which has a piece.
 	c.Org.Circle("bob", "tablet")[0].Kill()
@@ -48,9 +50,8 @@ func TestAKeeperOf031IsGivenNoPieceUntilItIsUpgraded(t *testing.T) {
 	fresh := c.Rescue("fresh", "ada", c.phrase, "--before", "laptop=now")
 	c.has("fresh member, laptop evicted")
 	fresh.Up()
-	if !fresh.Status().HasFolder() { // It has asked the old hub's depot, which knows of no inventories.
-		fresh.Run("rescue", "--empty", "--yes")
-	}
+	fetches(fresh)
+	c.says(fresh.Cat("thesis"), "chapter one")
 	c.refuses(fresh.Try(nil, "standby", "on"), 1, old.Addr, "upgrade")
 	fresh.Kill()
 	c.Admin.Run("admin", "restore-shares", "--without", "desk")

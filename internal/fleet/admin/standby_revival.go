@@ -1,0 +1,115 @@
+package admin
+
+// The undo of a standby's eviction, for someone who has no device left on which to make another.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
+	"lockbox/internal/rules/share"
+	"lockbox/internal/rules/standby"
+	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
+)
+
+// ReviveStandbys brings a standby back in each circle that has lost its last one along with its devices, as standby.ToRevive
+// chooses. It returns their users, who can then be rescued. It needs the root key, and passes over whoever has another circle.
+func (lk *Locking) ReviveStandbys(ctx context.Context) (users []string, err error) {
+	r, err := lk.newRestorer(ctx)
+	if err != nil || !lk.self.register.Rescuing().AllowsRescue() {
+		return nil, err
+	}
+	c, err := lk.logs.takeCensus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	settled := c.usersWithACircle()
+	stranded := func(one *counted) bool {
+		return !settled[dossier.Fold(one.User)] && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.Name == circle.StandbyName })
+	}
+	if err := c.fetch(ctx, lk.logs, stranded); err != nil {
+		return nil, err
+	}
+	for id, one := range c.circles {
+		if !stranded(one) || lk.logs.isClosed(id) {
+			continue
+		}
+		revived, failure := lk.revive(ctx, r, lk.logs.dossier(id).Log)
+		if failure != nil {
+			err = errors.Join(err, fmt.Errorf("the standby of %q has not been brought back: %w", one.User, failure))
+		} else if revived {
+			users = append(users, one.User)
+		}
+	}
+	slices.Sort(users)
+	return users, err
+}
+
+func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log) (bool, error) {
+	var held wire.Standbys
+	var outdated error
+	for _, keeper := range keepers.Of(r.list, log.ID()) {
+		if hub := r.hubs[keeper.Key]; hub != nil && hub.Before6() {
+			outdated = fmt.Errorf("upgrade the hub %s, and run this again", keeper.Addr)
+		} else if hub != nil {
+			told, err := wire.Call[wire.Standbys](ctx, hub, &wire.ListStandbys{Circles: []circle.ID{log.ID()}, Tickets: true})
+			if err != nil {
+				return false, err
+			}
+			held.Include(told)
+		}
+	}
+	id, ok := standby.ToRevive(log, func(id circle.DeviceID) bool { return held.Of(share.HomeOf(log.ID(), id)).Ticket != nil })
+	if !ok {
+		return false, nil
+	} else if outdated != nil {
+		return false, outdated
+	}
+	draft, err := log.Revive(id, lk.self.cert)
+	if err != nil {
+		return false, err
+	}
+	draft.Stamp(time.Now())
+	if log, err = log.Add(draft, lk.self.key); err != nil {
+		return false, err
+	}
+	u := dossier.Update{Circle: log.ID(), Records: log.Since(nil)}
+	replies, failures := lk.pool.deliver(ctx, log.ID(), func(ctx context.Context, _ string, hub *wire.Caller) (*wire.Done, error) {
+		return wire.Call[wire.Done](ctx, hub, &wire.Submit{Updates: []dossier.Update{u}})
+	}, func(addr string) bool { return lk.lists.accepts(log.ID(), addr) })
+	if len(replies) == 0 {
+		return false, cmp.Or(errors.Join(failures...), ErrNoHub)
+	}
+	return true, nil
+}
+
+// usersWithACircle returns the folded names of those who have a member or a live standby.
+func (c *census) usersWithACircle() map[string]bool {
+	users := map[string]bool{}
+	for _, one := range c.circles {
+		if one.has(circle.Member) || one.has(circle.Standby) {
+			users[dossier.Fold(one.User)] = true
+		}
+	}
+	return users
+}
+
+func (one *counted) has(state circle.State) bool {
+	return slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.State == state })
+}
+
+// isClosed reports whether an offboarding has ended a circle whose log has been fetched.
+func (lib *library) isClosed(id circle.ID) bool {
+	log := lib.dossier(id).Log
+	if log.Enrolment() == nil {
+		return false
+	}
+	order, _ := lib.self.register.Order(log)
+	return order != nil
+}
