@@ -90,7 +90,11 @@ func TestAKeeperOf031TakesNoStandbyAndStillPassesLogs(t *testing.T) {
 	laptop, desktop := c.devices[0], c.devices[1]
 	standby := laptop.Status().Rescue.Standby
 	desktop.Stop()
-	restartAs(release, c.Hubs[0])
+	c.Hubs[0].Kill() // Another keeper must have the laptop's inventory.
+	laptop.Save("empty", "")
+	laptop.Await("has named it", func(api.Status) bool { r := laptop.Sleep().Rescue; return r.Unlisted == 0 && !r.Inventoried.IsZero() })
+	c.Hubs[0].Program = release
+	c.Hubs[0].Up()
 	c.shows("0.3.1", func() string { return laptop.Try(nil, "standby", "on").Stderr })
 	c.says(laptop.Status().Rescue.Standby, standby)
 	laptop.Kill()
