@@ -26,3 +26,33 @@ A new mark in the label was the next idea. Neither is needed: such a content can
 **What follows a difference.** A program's next save follows its edit, and so is not called deposited until the rest has gone. Leaving the edit out of that order, as drafts are, would get the verdict sooner, but an index could then show without its data. The order stays. A wait has the rests sent of all that it follows.
 
 **Who asks for a rest.** Every command waits for `synced` by default, and looks at "deposited" only to word its failure. So the wait alone cannot be the sign, or each `put` would send gigabytes. `--wait deposited` says so itself.
+
+## What it costs
+
+A small edit of a synced file, with the other device off, at 10 Mbit/s. Each was run once.
+
+| File | First edit | Next edit |
+|---|---|---|
+| 20 MB, in 0.4.0 | 5 kB, 0.1 s | 2 kB |
+| 20 MB | 20.4 MB, 16.7 s. It arrives if the lid closes after 2 s. | 2.5 kB, 0.1 s |
+| 20 MB that the hubs keep for a rescue | 29 kB, 0.2 s | 2.6 kB |
+| 100 MB, with `--wait deposited` | 101 MB, 81 s, for both edits together | |
+
+The worst case is many small edits of different files. Adding 300 bytes to each of 15 photos of 3 MB now sends 48.8 MB.
+
+The days' benchmarks, with seed 1, once each and side by side on a busy machine:
+
+| Days | Bytes sent over new bytes: 0.4.0, now | Saves at the next sitting, %: 0.4.0, now |
+|---|---|---|
+| Office | 0.99, 0.99 | 100, 100 |
+| Photos | 1.39, 1.45 | 75.8, 74.6 |
+| Films | 1.17, 1.20 | 90.2, 88.6 |
+| Research | 2.87, 3.06 | 98.2, 98.2 |
+
+That is at most 7% more bytes. One run cannot tell it from chance, since 0.4.0's own seeds differ by more. I had expected far more, but the quota of 128 MiB puts the bound at 8 MiB, and rescues are on, so the depot has most chunks already. A personal hub will pay more.
+
+## The simulator
+
+It had missed the whole family: it never purged, so no chunk was freed, and it excused a file that its holders had let go as deleted. The scene `lost-laptop` has edits and renames of files of up to 600 kB, histories of a minute or a byte, purges, kills, sittings with no hub, and an eviction before `recover`. Its last check has no excuse. On 0.4.0, 153 of 300 schedules fail.
+
+Its first sweep hung in 12 of 849 schedules. That was the simulator's own: a purge brings a checkpoint, and the one thread entered the store twice.
