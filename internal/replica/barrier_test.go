@@ -26,6 +26,9 @@ func TestSyncStillFailsForALostFileAfterAMemberGoes(t *testing.T) {
 	if s := n[0].Status(); s.Unsynced > 0 || s.Unheld != 1 || s.AbsentThin != 1 {
 		t.Errorf("a file that is nowhere is said to be only here: %+v", s)
 	}
+	if report := a.verify(); report.Damaged != 1 || report.Repaired != 0 || !slices.Equal(report.Lost, []string{"f"}) {
+		t.Errorf("a device that never had the file verifies with %+v", report)
+	}
 	barrier := a.Barrier(Synced)
 	w.run(time.Second)
 	a.wantLevel(barrier, Synced, false)

@@ -21,8 +21,8 @@ type Report struct {
 	Damaged, Repaired int
 	// Flawed says that a segment has damage, and will be rewritten. That may have cost no version, as in one copy of its table.
 	Flawed bool
-	// Lost has the paths of the damaged files that no online member supplied. A
-	// version in history has its id after its path.
+	// Lost has the paths of the damaged files that no online member supplied, and of the listed
+	// ones that nobody holds. A version in history has its id after its path.
 	Lost           []string
 	StaleEnvelopes int
 	// UnsoundUnits has the paths of the units that differ from their seals.
@@ -32,7 +32,7 @@ type Report struct {
 }
 
 // Verify reads back every stored byte, and waits for online peers to replace
-// what is damaged.
+// what is damaged. A listed file that nobody holds counts as damaged.
 func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	var found, old causal.Set
 	r.mu.Do(func() {
@@ -68,6 +68,10 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 		return report, err
 	}
 	unanimous, err := r.awaitRepairs(ctx, &found)
+	var unheld causal.Set
+	if err == nil {
+		unheld, err = r.awaitHolders(ctx)
+	}
 	r.mu.Do(func() { report.UnsoundUnits = r.archive.tree.UnsoundUnits(func() { r.mu.Pace() }) })
 	r.mu.Do(func() {
 		if unanimous { // History that was known to be lost here, and that no member has, is about to be let go.
@@ -75,7 +79,7 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 			found = found.Minus(none)
 		}
 		untold, nameless := r.catchUp.lost(), r.catchUp.Nameless(r.holdings())
-		report.tally(r, found.Minus(r.holdings().Harmless()), untold)
+		report.tally(r, found.Minus(r.holdings().Harmless()).Union(unheld), untold.Union(unheld))
 		report.addNameless(nameless.Minus(found).Len(), lostSavesNotice)
 		report.addNameless(r.catchUp.Forfeited(r.holdings()).Len(), forfeitNotice)
 		if r.catchUp.Refilling(r.holdings()) && report.Damaged == report.Repaired {
@@ -152,6 +156,23 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 		return true, r.health.usable()
 	})
 	return unanimous, err
+}
+
+// unheldFiles returns the listed files whose content no member, and no depot, is known to have.
+func (r *Replica) unheldFiles() causal.Set {
+	none, _ := r.book.Count(r.archive.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))
+	return none.Minus(r.depot.offered()).Minus(r.leaning())
+}
+
+// awaitHolders returns those that are still unheld once the members in reach have been asked, as a barrier asks them.
+func (r *Replica) awaitHolders(ctx context.Context) (unheld causal.Set, err error) {
+	var asking barrier
+	r.mu.Do(func() { unheld, asking.askAt = r.unheldFiles(), r.cfg.Now().Add(unheldTime) })
+	err = r.clock.Await(ctx, func() (bool, error) {
+		unheld = unheld.Intersect(r.unheldFiles())
+		return len(unheld) == 0 || len(r.peers.inReach()) == 0 || asking.confirmed(r), r.health.usable()
+	})
+	return unheld, err
 }
 
 // repairing reports whether some of the damaged versions may be about to be made good.

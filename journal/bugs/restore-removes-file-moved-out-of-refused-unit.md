@@ -8,6 +8,6 @@
 
 **Fix.** It names its former ids, for pins. A restore keeps it if it is newer than the time, and one of those was in a unit that stays, or is a file that cannot go back. An undo weighs such a file after the units. If history has nothing of a former id, any refused unit keeps the file.
 
-**Left.** By reading: a restore still removes such a file if it was moved over another. [An undo does not](undo-loses-honest-work.md).
+**Later.** In 0.4.0 a restore still removed such a file if it was moved over another, whose id and age it then has. Now what counts is whether the former id is new since the time. The restore names that path as beyond history, and leaves it.
 
-**Test.** `TestWhatHasLeftAUnitStaysUntilThatGoesBack`.
+**Tests.** `TestWhatHasLeftAUnitStaysUntilThatGoesBack`, `TestWhatHasLeftAUnitOverAnotherFileStaysUntilThatGoesBack`.

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strings"
 
+	"lockbox/internal/base/lane"
+	"lockbox/internal/rules/content"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/unit"
 )
@@ -245,6 +247,25 @@ func (w *town) wantLevel() {
 			}
 		}))
 		w.check(err)
+	}
+}
+
+// wantHeld reads each file that a device lists from the store of one that has it. No frame moves, so it changes no schedule.
+func (w *town) wantHeld(d *device) {
+	var listed []*folder.Version
+	w.check(d.shared.View(func(t *folder.Tree) { listed = slices.Collect(t.Each(t.Files)) }))
+	for _, v := range listed {
+		canRead := func(holder *device) bool {
+			lease := holder.shared.Lease(lane.Urgent)
+			defer lease.Release()
+			r := content.NewReader(lease.Local(), v.Content)
+			defer r.Close()
+			_, err := io.Copy(io.Discard, io.NewSectionReader(r, 0, v.Content.Size))
+			return err == nil
+		}
+		if !canRead(d) && !slices.ContainsFunc(w.devices, canRead) {
+			w.fail("unheld: %s has passed a check, and lists %s, which no device can read", d.name, v.Name)
+		}
 	}
 }
 

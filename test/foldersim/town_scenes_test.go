@@ -348,6 +348,11 @@ func TestAUnitWithTheNameOfACopyDoesNotMergeWithIt(t *testing.T) {
 	playTown(t, 7000352, 16435020)
 }
 
+func TestASideThatMatchesItsSumIsWholeAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	playTown(t, 23000789, 0)
+}
+
 func TestALookGivesADeletedSideNoCopy(t *testing.T) {
 	t.Parallel()
 	playTown(t, 7003271, 14931007)

@@ -146,6 +146,9 @@ func (w *town) visit(d *device) bool {
 	err := w.await(d.shared.DepositAll)
 	w.note("%s has taken a turn: %v", d.name, err)
 	w.hangUp(d)
+	if err == nil && !w.bereft {
+		w.wantHeld(d)
+	}
 	return err == nil
 }
 
@@ -231,10 +234,15 @@ func (s *townSchedule) damageDisk(d *device, flaws int) {
 	s.switchOn(d)
 	s.part(s.devices...)
 	s.spoilt = true
-	s.note("%s is damaged, and verifies: %v", d.name, s.await(func(ctx context.Context) error {
-		_, err := d.shared.Verify(ctx)
+	var report replica.Report
+	err := s.await(func(ctx context.Context) (err error) {
+		report, err = d.shared.Verify(ctx)
 		return err
-	}))
+	})
+	s.note("%s is damaged, and verifies: %v", d.name, err)
+	if err == nil && report.Damaged == report.Repaired {
+		s.wantHeld(d)
+	}
 }
 
 // rot changes a byte in each pack of a device that is off.

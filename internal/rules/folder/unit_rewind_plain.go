@@ -51,11 +51,16 @@ func (r *rewinding) putNamesake(path string, u *unitDir, at Link, was Meta) {
 	r.rewind(path, nil, m.Dir, []Meta{was})
 }
 
-// hasLeft reports whether m's file may have been moved out of one of some units since a time, and so has got a new id.
+// hasLeft reports whether m's file may have been moved out of one of some units since a time, and so has got another id.
 func (t *Tree) hasLeft(m *Meta, since int64, wanted func(*unitDir) bool) bool {
 	former := m.Former()
-	if former == nil || slices.ContainsFunc(t.everyVersionOf(m.object(), nil), func(v *Version) bool { return v.date() < since }) {
+	if former == nil {
 		return false
+	}
+	for _, v := range t.everyVersionOf(m.object(), nil) {
+		if had := v.Former(); v.date() < since { // One that has been moved over an older file has that one's id.
+			former = slices.DeleteFunc(former, func(id Object) bool { return slices.Contains(had, id) })
+		}
 	}
 	return slices.ContainsFunc(former, func(id Object) bool {
 		past := t.pastOf(object{id: id})

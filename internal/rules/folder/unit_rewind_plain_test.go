@@ -78,3 +78,20 @@ func TestWhatHasLeftAUnitStaysUntilThatGoesBack(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatHasLeftAUnitOverAnotherFileStaysUntilThatGoesBack(t *testing.T) {
+	a, _ := pair(t, "other")
+	a.put("u/report", "the only copy")
+	a.mark("u")
+	then, want := a.clock, a.listing()
+	a.clock++
+	a.stamping(func(p *Plan) error { return p.Rename("u/report", "other", RenameOptions{}) })
+	hold, before := a.Hold(a.stat("u").Dir), a.listing()
+	if report := a.rewindUnits(then); !slices.Equal(report, []Undone{{Path: "other", Action: Beyond}, {Path: "u", Action: Busy}}) {
+		t.Errorf("it lists %v", report)
+	}
+	a.want(before...)
+	a.LetGo(hold)
+	a.rewindUnits(then)
+	a.want(want...)
+}

@@ -136,16 +136,21 @@ func (t *Tree) awaitsLostPart(u *unitDir) bool {
 // showsTorn reports whether u lacks a file of the state that it shows, since its content has been given up, or else
 // differs from that state's seal. A loss from before all its sides parted is none of theirs. It pauses for a Job.
 func (w View) showsTorn(u *unitDir) bool {
+	fails, sure := w.failsSeal(u)
+	if fails {
+		return true
+	}
+	matches := sure && u.seal.Known
 	isOwn := func(lost *Version) bool {
 		s, _ := lost.stamp()
+		// A line that has lost its older tags seems to include what a power cut took. The sum shows whether it rests on that.
+		if matches && !u.tip.Line.Names(s.Line) && lost.Role != Touch && !unit.MayBeLook(lost.Name) {
+			return false
+		}
 		sides := slices.DeleteFunc(u.parkedStamps(), func(text string) bool { return u.parked[text].stamp.Line.Includes(u.tip.Line) })
 		return len(sides) == 0 || slices.ContainsFunc(sides, func(text string) bool { return !u.parked[text].stamp.Line.Includes(s.Line) })
 	}
-	if w.anyWaiting(u, u.tip.Line, w.t.waived, isOwn) {
-		return true
-	}
-	fails, _ := w.failsSeal(u)
-	return fails
+	return w.anyWaiting(u, u.tip.Line, w.t.waived, isOwn)
 }
 
 // showsUnheld reports whether u shows a save that this device has lost before it was synced, and that has yet to be
