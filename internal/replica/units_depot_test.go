@@ -11,6 +11,7 @@ import (
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
+	"lockbox/internal/rules/unit"
 )
 
 var unitTurns = flag.Uint64("unit-turns", 4, "how many schedules TestUnitsByTurnsThroughTheDepot plays")
@@ -48,12 +49,15 @@ func (n *node) wantSides(want ...string) {
 
 // gitCommit changes a repository as git would, and returns each state on the way.
 func (n *node) gitCommit(number int) (states []string) {
+	writeIndex := func() { // The second time that is a look.
+		must.Get(n.tryPutAs(".git/index", random(10+number), folder.Write{Meaning: unit.Meaning(fmt.Sprint(number))}))
+	}
 	for _, step := range []func(){
 		func() { n.put(".git/tmp", random(100+number%2*100<<10)) },
 		func() { n.move(".git/tmp", fmt.Sprint(".git/object", number)) },
-		func() { n.put(".git/index", random(10+number)) },
+		writeIndex,
 		func() { n.put(".git/main", random(41)) },
-		func() { n.put(".git/index", random(10+number)) },
+		writeIndex,
 	} {
 		step()
 		states = append(states, n.sides()[".git"])

@@ -67,17 +67,16 @@ func (r *Replica) Verify(ctx context.Context) (report Report, err error) {
 	if err := r.catchUp.await(ctx, func() bool { return r.catchUp.Refilling(r.holdings()) && r.catchUp.starting() }); err != nil {
 		return report, err
 	}
-	unanimous, err := r.awaitRepairs(ctx, &found)
 	var unheld causal.Set
-	if err == nil {
-		unheld, err = r.awaitHolders(ctx)
-	}
+	r.mu.Do(func() { unheld = r.unheldFiles() })
+	unanimous, err := r.awaitRepairs(ctx, &found, len(unheld) > 0)
 	r.mu.Do(func() { report.UnsoundUnits = r.archive.tree.UnsoundUnits(func() { r.mu.Pace() }) })
 	r.mu.Do(func() {
 		if unanimous { // History that was known to be lost here, and that no member has, is about to be let go.
 			none, _ := r.book.Count(old)
 			found = found.Minus(none)
 		}
+		unheld = unheld.Intersect(r.unheldFiles())
 		untold, nameless := r.catchUp.lost(), r.catchUp.Nameless(r.holdings())
 		report.tally(r, found.Minus(r.holdings().Harmless()).Union(unheld), untold.Union(unheld))
 		report.addNameless(nameless.Minus(found).Len(), lostSavesNotice)
@@ -132,13 +131,13 @@ func (r *Replica) lostListed() causal.Set {
 }
 
 // awaitRepairs waits until the members in reach have supplied what they can of some damaged
-// versions. If any is left, it reports whether every member has said all that it has.
-func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimous bool, err error) {
+// versions. If any is left, or with ask, it reports whether every member has said all that it has.
+func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set, ask bool) (unanimous bool, err error) {
 	var ping uint64
 	var askedAt time.Time
 	err = r.clock.Await(ctx, func() (bool, error) {
 		r.askFor(*found)
-		if repairing := r.wants.repairing(*found); repairing || len(found.Intersect(r.wants.damaged)) == 0 {
+		if repairing := r.wants.repairing(*found); repairing || !ask && len(found.Intersect(r.wants.damaged)) == 0 {
 			return !repairing, r.health.usable()
 		} else if ping == 0 {
 			ping, askedAt = r.peers.ping(), r.cfg.Now()
@@ -159,20 +158,12 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set) (unanimou
 }
 
 // unheldFiles returns the listed files whose content no member, and no depot, is known to have.
+// A pending save is left to its author if that is in reach, which is about to report it or give it up.
 func (r *Replica) unheldFiles() causal.Set {
-	none, _ := r.book.Count(r.archive.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))
-	return none.Minus(r.depot.offered()).Minus(r.leaning())
-}
-
-// awaitHolders returns those that are still unheld once the members in reach have been asked, as a barrier asks them.
-func (r *Replica) awaitHolders(ctx context.Context) (unheld causal.Set, err error) {
-	var asking barrier
-	r.mu.Do(func() { unheld, asking.askAt = r.unheldFiles(), r.cfg.Now().Add(unheldTime) })
-	err = r.clock.Await(ctx, func() (bool, error) {
-		unheld = unheld.Intersect(r.unheldFiles())
-		return len(unheld) == 0 || len(r.peers.inReach()) == 0 || asking.confirmed(r), r.health.usable()
-	})
-	return unheld, err
+	a, inReach := &r.archive, r.peers.inReach()
+	none, _ := r.book.Count(a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))
+	none = none.Minus(r.depot.offered()).Minus(r.leaning())
+	return none.Minus(folder.WrittenBy(a.tree, none.Intersect(a.firm.Waiting()), func(id circle.DeviceID) bool { return slices.Contains(inReach, id) }))
 }
 
 // repairing reports whether some of the damaged versions may be about to be made good.

@@ -160,7 +160,7 @@ func (u *user) commit(top string) {
 	u.save(top + "/objects/tmp")
 	u.move(top+"/objects/tmp", fmt.Sprint(top, "/objects/", u.lastSize))
 	u.lastSize++
-	u.write(top+"/index", bytesOf(u.lastSize))
+	u.write(top+"/index", gitIndex(100+int(u.lastSize), 0))
 	u.save(top + "/main")
 }
 
@@ -168,7 +168,10 @@ func (u *user) commit(top string) {
 func (u *user) look(top string) {
 	if size, ok := u.list(u.on)[top+"/index"]; ok {
 		u.looks[fmt.Sprint("index:", size)] = true
-		u.write(top+"/index", u.noise(int(size)))
+		index := gitIndex(int(size), u.noise(int(size))[0])
+		u.do(fmt.Sprint("look at ", top), func(listing) {}, func(ctx context.Context, f *files.Folder) (files.Result, error) {
+			return writeIndex(ctx, f, top, index)
+		})
 	}
 }
 

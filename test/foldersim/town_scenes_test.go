@@ -203,7 +203,7 @@ func TestAnUndoOfALookBringsBackNoneThatHadLost(t *testing.T) {
 func TestADamagedLookIsNoRivalOfTheNextIndex(t *testing.T) {
 	townScene(t, plainly, func(s *townSchedule, a, _ *device) {
 		s.use(a, true, func(u *user) {
-			u.write("p/.git/index", bytesOf(400_000))
+			u.write("p/.git/index", gitIndex(400_000, 0))
 			u.look("p/.git")
 		})
 		s.damageDisk(a, 30)

@@ -2,6 +2,7 @@ package foldersim
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -29,11 +30,8 @@ func (s *schedule) command(d *device, words ...string) error {
 			res, err = d.files.Put(s.ctx, words[1], strings.NewReader(strings.Join(words[2:], " ")), files.PutOptions{})
 		case "mv":
 			res, err = d.files.Rename(s.ctx, words[1], words[2], files.RenameOptions{})
-		case "stage", "look": // as git writes an index
-			lock, index := words[1]+"/index.lock", gitIndex(100+len(words[2]), words[0][0])
-			if _, err = d.files.Put(s.ctx, lock, bytes.NewReader(index), files.PutOptions{}); err == nil {
-				res, err = d.files.Rename(s.ctx, lock, words[1]+"/index", files.RenameOptions{})
-			}
+		case "stage", "look":
+			res, err = writeIndex(s.ctx, d.files, words[1], gitIndex(100+len(words[2]), words[0][0]))
 		case "hide":
 			res, err = d.files.SetAttrs(s.ctx, words[1], files.Attrs{Mode: new(uint32(0o600))})
 		case "rm":
@@ -193,12 +191,20 @@ func TestWorkApartLeavesWholeSides(t *testing.T) {
 			"p", []string{"config=a tips=2"},
 		},
 		"deleted against a look and a commit": {
-			repository, "put p/.git/index 1; put p/.git/index staged; put p/.git/refs/main a", "rm p",
+			repository + "; stage p/.git 1", "look p/.git 1; put p/.git/index staged; put p/.git/refs/main a", "rm p",
 			"p/.git", []string{"HEAD=0 index=staged refs/main=a"},
 		},
 		"deleted against a look": {
-			repository, "put p/.git/index 1", "rm p",
+			repository + "; stage p/.git 1", "look p/.git 1", "rm p",
 			"p", nil,
+		},
+		"an index of the same size, whose meaning is not known, against a commit": {
+			repository, "put p/.git/index 1", "put p/.git/refs/main b",
+			"p/.git", []string{"HEAD=0 index=0 refs/main=b", "HEAD=0 index=1 refs/main=0"},
+		},
+		"two such indexes": {
+			repository, "put p/.git/index 1", "put p/.git/index 2",
+			"p/.git", []string{"HEAD=0 index=1 refs/main=0", "HEAD=0 index=2 refs/main=0"},
 		},
 		"deleted by both, and made again by one": {
 			repository, "rm p; mkdir p/.git; put p/.git/HEAD a", "rm p",
@@ -338,4 +344,12 @@ func gitIndex(size int, checksum byte) []byte {
 	body := size - len(header) - 4 - sumSize
 	index := binary.BigEndian.AppendUint32([]byte(header), uint32(body))
 	return slices.Concat(index, bytesOf(int64(body)), bytes.Repeat([]byte{checksum}, sumSize))
+}
+
+// writeIndex does so as git does.
+func writeIndex(ctx context.Context, f *files.Folder, top string, index []byte) (files.Result, error) {
+	if _, err := f.Put(ctx, top+"/index.lock", bytes.NewReader(index), files.PutOptions{}); err != nil {
+		return files.Result{}, err
+	}
+	return f.Rename(ctx, top+"/index.lock", top+"/index", files.RenameOptions{})
 }

@@ -253,12 +253,13 @@ func (m *unitMerge) workedOn(ctx context.Context, e *files.Entry, base note) boo
 	return was == nil || !m.meanSame(was, e)
 }
 
-// meanSame reports whether a look could have made one from the other. Only the size tells, if a meaning is not known.
+// meanSame reports whether one is known to say what the other does.
 func (m *unitMerge) meanSame(a, b *files.Entry) bool {
-	if one, other := m.Folder.MeaningOf(&a.Meta), m.Folder.MeaningOf(&b.Meta); one != "" && other != "" {
-		return one == other
+	if a.Size() == b.Size() && a.Content.Sum == b.Content.Sum {
+		return true
 	}
-	return a.Size() == b.Size()
+	meaning := m.Folder.MeaningOf(&a.Meta)
+	return meaning != "" && meaning == m.Folder.MeaningOf(&b.Meta)
 }
 
 func (m *unitMerge) stateOrZero(e *files.Entry) state {

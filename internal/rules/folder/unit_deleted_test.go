@@ -5,13 +5,13 @@ import "testing"
 // sharedIndex returns two devices that have a repository with an index.
 func sharedIndex(t *testing.T) (a, b *device) {
 	a, b = sharedRepository(t, 1)
-	a.stamping(func(p *Plan) error { return p.Put(".git/index", Write{Content: ref("first")}) })
+	a.stamping(func(p *Plan) error { return p.Put(".git/index", Write{Content: ref("first"), Meaning: "staged"}) })
 	b.pull(a)
 	return a, b
 }
 
 func (d *device) look() {
-	d.stamping(func(p *Plan) error { return p.Put(".git/index", Write{Content: ref("again")}) })
+	d.stamping(func(p *Plan) error { return p.Put(".git/index", Write{Content: ref("again"), Meaning: "staged"}) })
 }
 
 func (d *device) removeRepository() {

@@ -26,12 +26,9 @@ func (m *Meta) setMeaning(said unit.Meaning) {
 	m.SetField(meaningTag, string(said))
 }
 
-// meansSame reports whether a look could have made a draft from old. Only the size tells, if the meanings are not known.
+// meansSame reports whether a draft is known to say what old did. Staging an edit leaves an index's size as it was, so that tells nothing.
 func (d *Draft) meansSame(old *Meta) bool {
-	if was, now := cmp.Or(old.Meaning(), d.oldMeaning), d.Meaning(); was != "" && now != "" {
-		return was == now
-	}
-	return old.Content.Size == d.Content.Size
+	return d.body() == old.body() || d.Meaning() != "" && d.Meaning() == cmp.Or(old.Meaning(), d.oldMeaning)
 }
 
 // withoutSpareLooks is dropLooks for the entries of one directory. Once they are written again nothing
