@@ -8,6 +8,8 @@
 
 **Fix.** Such a row is bad if reading it further right gives a person, or gives any text while other rows fit. In a file that leaves out empty cells, a row is bad if its second person stands after the user and another row's stands before. Asking only whether the last headed cell is empty too would miss a list with two empty columns.
 
+A like case: the people under a second title, such as "Staying on", were offboarded with the rest. That file is now refused.
+
 **Left.** If every row has moved alike, and no true user is known or has an address, the file looks like one whose rows end in a separator.
 
-**Tests.** `TestAnUnquotedSeparatorShiftsNobodyIntoTheUsers` and `FuzzAnUnquotedNameNeverGivesTheManager`.
+**Tests.** `TestAnUnquotedSeparatorShiftsNobodyIntoTheUsers`, `TestNobodysRowIsPassedOverOrReadUnderOtherHeadings` and `FuzzAnUnquotedNameNeverGivesTheManager`.

@@ -49,6 +49,9 @@ func (c *adminEnrolCmd) Run(ctx context.Context, e *env) error {
 			return err
 		}
 		announceEnrolments(ctx, e, a)
+		if a.Staff.IsSuspended(c.User) {
+			e.notef("%s is suspended: see `lockbox admin suspended`.", c.User)
+		}
 		expires := time.Now().Add(lifetime)
 		return e.result(map[string]string{"user": c.User, "file": c.Out, "expires": expires.UTC().Format(time.RFC3339)}, func() {
 			e.printf("Give %s to %s, who runs `lockbox init --name NAME --enrol FILE` and `lockbox up` on their first device by %s.",

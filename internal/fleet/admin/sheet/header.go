@@ -23,7 +23,9 @@ type table struct {
 	peopled bool       // some row has had a person in the first column that is wanted
 	odd     numbered   // the last row, if it then had several cells and no person
 
-	shifts shifts
+	title    int // the line of what could be another list's, or 0
+	lastLine int // on which the last row that is not blank ended
+	shifts   shifts
 
 	newcomers bool // the list may name people who are not known
 	addressed bool // some row has had an address in the first column that is wanted

@@ -117,9 +117,10 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 		} else if repeats {
 			continue // Pasting two lists together does that.
 		}
-		if err := cmp.Or(t.followsOtherHeadings(record, row.Line), t.swallowsRows(raw, record, row.Line)); err != nil {
+		if err := cmp.Or(t.followsOtherHeadings(record, row.Line), t.followsTitle(record, row.Line), t.swallowsRows(raw, record, row.Line)); err != nil {
 			return nil, err
 		}
+		t.lastLine = row.Line + strings.Count(strings.Join(record, ""), "\n")
 		row.Err = check(row.Cells, columns)
 		shifted := t.noteShift(record, len(rows))
 		if width := len(t.header); shifted || len(record) > width && !blank(record[width:]) {

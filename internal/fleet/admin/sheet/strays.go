@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"unicode"
 )
 
 // isPerson reports whether a cell has an address, or a name that the organisation knows.
@@ -63,6 +64,25 @@ func (t *table) followsOtherHeadings(record []string, line int) error {
 		return nil
 	}
 	return fmt.Errorf("line %d has no address or known user, and could be the headings of another list: give the file one order of columns, and remove that line", odd.line)
+}
+
+// followsTitle fails if a person's row is below what could be the title of another list, such as of those who stay.
+// That is a lone cell with nobody in it, which stands outside the users' column, or reads like no login.
+func (t *table) followsTitle(record []string, line int) error {
+	if t.newcomers || !t.peopled {
+		return nil
+	} else if t.title != 0 && t.isUsers(record) {
+		return fmt.Errorf("line %d could be the title of another list: remove it, with any rows below it that are not meant", t.title)
+	}
+	cells := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return clean(cell) == "" })
+	if len(cells) != 1 || t.isPerson(cells[0]) || !strings.ContainsFunc(cells[0], unicode.IsLetter) {
+		return nil
+	}
+	text := clean(cells[0])
+	if setApart := line > t.lastLine+1; strings.HasSuffix(text, ":") || setApart && (t.user(record) == "" || strings.Contains(text, " ")) {
+		t.title = line
+	}
+	return nil
 }
 
 // swallowsRows fails if a quoted cell runs over lines that are rows by themselves, as between two ditto marks.
