@@ -179,6 +179,29 @@ func (l *lodged) count(g *generation, held wire.Testimony) {
 	}
 }
 
+// choose makes the generation that is to be released the home's own. A backup and a stolen disk may both have asked.
+func (l *lodged) choose(keys []share.Generation) error {
+	var asked []string
+	for _, number := range slices.Sorted(maps.Keys(l.all)) {
+		g, made := l.all[number], "its first keys"
+		if slices.Contains(keys, number) {
+			l.generation = g
+			return nil
+		} else if g.sound == nil && g.beside != nil { // The hubs only keep it for backups.
+			continue
+		} else if began := number.Began(); began != 0 {
+			made = "those of " + spell(began.Time())
+		}
+		asked = append(asked, fmt.Sprintf("--keys %d for %s", number, made))
+	}
+	if len(keys) > 0 {
+		return fmt.Errorf("no copy of that home has asked with those keys: give %s", strings.Join(asked, ", or "))
+	} else if len(asked) > 1 {
+		return fmt.Errorf("copies of that home have asked with different keys, and one may be a thief's. A backup has the keys of its day: give %s", strings.Join(asked, ", or "))
+	}
+	return nil
+}
+
 // tickets gathers the tickets that a question asks for.
 func (r *restorer) tickets(ctx context.Context, question wire.ListShares) map[share.Home]*lodged {
 	found := map[share.Home]*lodged{}
@@ -421,8 +444,8 @@ func (lk *Locking) moveShares(ctx context.Context, before map[share.Home]bool) (
 
 // Release lets a removed device's home unlock once more, within share.ReleaseLasts.
 // The home must have asked a hub. The release is in the register before any piece leaves.
-// The error may be a *Partial.
-func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, error) {
+// If copies of the home have asked with different keys, one generation must be given. The error may be a *Partial.
+func (lk *Locking) Release(ctx context.Context, user, nameOrID string, keys ...share.Generation) (Device, error) {
 	r, err := lk.newRestorer(ctx)
 	if err != nil {
 		return Device{}, err
@@ -443,6 +466,9 @@ func (lk *Locking) Release(ctx context.Context, user, nameOrID string) (Device, 
 	}
 	if maps.DeleteFunc(found, func(h share.Home, _ *lodged) bool { return h != home }); len(found) == 0 {
 		return device, fmt.Errorf("%s has not asked a hub since it was removed: have its owner run `lockbox unlock` or `lockbox up` on it, and try again", t.device.Name)
+	}
+	if err := found[home].choose(keys); err != nil {
+		return device, err
 	}
 	before := r.holders(ctx, home)
 	if earlier := time.Unix(lk.self.register.ReleasedAt(t.device.ID), 0); time.Since(earlier) < share.ReleaseLasts && before == nil &&

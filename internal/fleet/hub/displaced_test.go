@@ -87,3 +87,36 @@ func TestAnEmptiedKeeperGetsEarlierPiecesThoughTheMemberIsQuicker(t *testing.T) 
 		backup.expectOpens(true)
 	})
 }
+
+func TestAReleaseForABackupDoesNotOpenTheStolenDisk(t *testing.T) {
+	for _, hubs := range []int{1, 3} {
+		for _, thiefFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint(hubs, thiefFirst), func(t *testing.T) {
+				hubtest.Run(t, hubs, func(t *testing.T, o *hubtest.Org) {
+					backup := guard(t, o, o.Circle("ann", "desk", "laptop")...)
+					stolen := backup.startCopy()
+					o.Evict("ann", "laptop")
+					if thiefFirst {
+						stolen.expectOpens(false)
+					}
+					backup.expectOpens(false)
+					stolen.expectOpens(false)
+					_, err := o.Admin.Locking.Release(t.Context(), "ann", "laptop")
+					wantRefused(t, err, "--keys 1 for its first keys, or --keys 2 for")
+					_, err = o.Admin.Locking.Release(t.Context(), "ann", "laptop", 3)
+					wantRefused(t, err, "no copy of that home has asked")
+					stolen.expectOpens(false)
+
+					must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop", backup.generation))
+					if thiefFirst { // That uses the release up, for nothing.
+						stolen.expectOpens(false)
+						backup.expectOpens(false)
+						must.Get(o.Admin.Locking.Release(t.Context(), "ann", "laptop", backup.generation))
+					}
+					backup.expectOpens(true)
+					stolen.expectOpens(false)
+				})
+			})
+		}
+	}
+}

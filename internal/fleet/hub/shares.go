@@ -280,6 +280,11 @@ func (s *shares) hearPlea(c *wire.Conn, r *room, asker org.Key, home share.Home,
 	var displaced *share.Piece
 	err = s.updateDevice(home, func(e *vault.Entry, _ bool) bool {
 		live := r.dossier().Log.Live(home.Device)
+		if !live && e.Piece == nil {
+			due := e.NoteAsker(plea.Ticket) || time.Since(e.Account.Refused.Time()) >= pleaEvery
+			e.Account.Refused = now()
+			return due
+		}
 		if piece := e.DisplacedPiece(ticket.Generation); piece != nil && given && e.Sound() && live {
 			displaced = piece
 			return false

@@ -13,9 +13,10 @@ import (
 )
 
 type adminReleaseCmd struct {
-	User   string `arg:"" help:"Whose device it is."`
-	Device string `arg:"" help:"The removed device's name or id."`
-	Yes    bool   `short:"y" help:"Do not ask for confirmation."`
+	User   string            `arg:"" help:"Whose device it is."`
+	Device string            `arg:"" help:"The removed device's name or id."`
+	Keys   *share.Generation `placeholder:"NUMBER" help:"Which copy of its home to release, if several have asked. The refusal lists them."`
+	Yes    bool              `short:"y" help:"Do not ask for confirmation."`
 }
 
 func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
@@ -29,7 +30,11 @@ func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 		if err := e.confirm(c.Yes, question); err != nil {
 			return err
 		}
-		device, err := a.Locking.Release(ctx, c.User, p.Target.ID)
+		var keys []share.Generation
+		if c.Keys != nil {
+			keys = append(keys, *c.Keys)
+		}
+		device, err := a.Locking.Release(ctx, c.User, p.Target.ID, keys...)
 		if _, failure := admin.SplitPartial(err); failure != nil {
 			return failure
 		}

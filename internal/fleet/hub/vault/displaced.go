@@ -88,6 +88,22 @@ func (e *Entry) NoteTicket(signed share.Signed[share.Ticket]) (noted bool) {
 	return true
 }
 
+// NoteAsker keeps a removed home's checked ticket beside those of its copies that have asked, and
+// reports whether its generation is news. The entry has no piece.
+func (e *Entry) NoteAsker(signed share.Signed[share.Ticket]) (news bool) {
+	ticket, _ := signed.Peek()
+	held, err := e.Ticket.Peek()
+	news = err != nil || held.Generation != ticket.Generation
+	if news && err == nil {
+		if i := e.findDisplaced(ticket.Generation); i >= 0 {
+			e.Displaced, news = slices.Delete(e.Displaced, i, i+1), false
+		}
+		e.displace(Displaced{Generation: held.Generation, Ticket: e.Ticket})
+	}
+	e.Ticket = signed
+	return news
+}
+
 // DisplacedPiece returns that of a generation, or nil.
 func (e *Entry) DisplacedPiece(g share.Generation) *share.Piece {
 	if i := e.findDisplaced(g); i >= 0 {
