@@ -53,6 +53,7 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J51 | Admins can be told that a laptop is sealed or locked when it is not, if an image of its disk that has an offline allowance is started. | True limit, by reading: such an image is the laptop, byte for byte. |
 | J52 | Every home made by sign-on is first written under the local secret alone, so a free disk block may hold keys that let a thief act as the device. | Fixed: `TestASignOnWritesNoKeysWithoutTheirShare`. |
 | J53 | A device that wakes, starts or is restored waits only 5 s for a hub, or 0.5 s for members, and then syncs with an evicted laptop that it has not heard about. | Narrowed: `TestAThiefGetsNothingWhileASlowMemberIsOnItsWay`. With nobody in reach the wait must still end. |
+| J55 | Bare headers on disk are not verified at start, so one written into a home hides files there and makes peers hang up. | Fixed: `TestAStrikeOnDiskThatItsAuthorDidNotSignHidesNothing`. |
 | J56 | Nothing stops a flood of connections. | In part: connections that send nothing give way at a full hub (`TestSilentConnectionsKeepNoAdminOut`). A flood that speaks was not tried, and the threat model still excludes it. |
 | J57 | A device of 0.2.1 misses an eviction that only a cut-off keeper has, and hears of no eviction at all after rival phrases have been replaced. | True limit, by reading: a released program cannot learn a new record. |
 | J58 | With two hubs, `admin release` run twice, with a different hub down each time, lets an evicted home open twice. | Fixed: `TestReleasesWithEachHubDownInTurnOpenOnce`. |
@@ -116,7 +117,6 @@ the words of whoever looked. "By reading" means that nothing was run. A true lim
 | J31 | A kill just after a store found that a backup had mixed its packs may forget that. |
 | J44 | A copy's ignore rules are missed if the program has over 128 open files, or the source is a file system mounted inside the folder. |
 | J54 | A stolen member can invent millions of chains, until a checkpoint or report is too large to pass between the survivors. |
-| J55 | Bare headers on disk are not verified at start, so one written into a home hides files there and makes peers hang up. |
 | J61 | A plaintext marker was found in two homes. |
 | J67 | `sync` can report success on a device that is still catching up. |
 | J71 | `git fsck` found commits missing while two devices worked in one repository. |

@@ -109,8 +109,7 @@ its removal when it dials again. A member that stays can lie in the same way, an
 
 - **Millions of invented chains,** given to survivors that are apart, can add up to a checkpoint or a report that is too large to pass on.
 - **Undo trusts dates** between the last honest change and the time given.
-- **Stubs on disk are not verified at start.** One written into a home can hide files there, and peers hang up on it.
 - **After damage, a store file is searched for the next record marker,** which can lie inside bytes that a member
-  chose. Such a record cannot hold a valid wrap, but could be a stub or a wrongly named chunk.
+  chose. Such a record cannot hold a valid wrap, but could be a wrongly named chunk.
 - **Floods.** A device has 64 slots for handshakes, and a hub checks as many forged records as it is sent.
 - **The simulator's thief is still honest code.** Forged versions are tried only in the `folder` and `replica` tests.
