@@ -42,6 +42,7 @@ On 0.4.0's rule 3 of its first 100 schedules list a file that nobody has. [The s
   That also ended a deposited edit being called lost: its difference was asked for only before the desktop had supplied the base.
 - **That turn could use the record of what is due.** But nothing is in question while anything is due, so the members' answers lapsed, and devices that take turns asked for ever.
 - **Only a unit's changes seemed to be states to go back to.** Git's index is replaced by a look, and the inventory keeps only that, so the search passed over the last whole state.
+- **A vouched file that a later save replaces seemed to be out of the question.** But that save can be lost too, and then uncovers it. One of 3,900 schedules showed that. Only a successor that can be expected counts.
 - **A waiver seemed free once deletions were saved again.** It lets a lost unit's own later changes take effect, and they are then copied as incomplete. So there is none unless something outside the unit needs it.
 
 ## Limits

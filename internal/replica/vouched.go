@@ -44,9 +44,24 @@ func (r *Replica) vouched() causal.Set {
 		return nil
 	}
 	live := dots.Intersect(a.tree.Files).Union(dots.Intersect(a.tree.Waiting).Minus(a.firm.Empty()).Minus(a.missing))
-	live = live.Minus(a.firm.Spared()).Minus(a.log.Dead()).Union(dots.Intersect(a.tree.Kept)) // A unit shows those, though another side has replaced them.
-	unheld, _ := r.book.Count(live.Minus(r.committer.undurable()))
-	return unheld
+	unheld, _ := r.book.Count(live.Minus(a.log.Dead()).Minus(r.committer.undurable()))
+	if len(unheld.Intersect(a.firm.Spared())) > 0 {
+		unheld = unheld.Minus(a.firm.ReplacedBy(r.hopeful()))
+	}
+	kept, _ := r.book.Count(dots.Intersect(a.tree.Kept).Minus(r.committer.undurable())) // A unit shows those, though another side has replaced them.
+	return unheld.Union(kept)
+}
+
+// hopeful returns the waiting versions that can be expected to take effect. A lost device's may be lost too, or follow one that is.
+func (r *Replica) hopeful() causal.Set {
+	a := &r.archive
+	waiting := a.firm.Waiting().Minus(a.firm.Waived())
+	dots := folder.WrittenBy(a.tree, waiting, r.log.Live)
+	if a.staging() { // They may wait for nothing else.
+		unheld, _ := r.book.Count(waiting.Minus(a.firm.Empty()))
+		dots = dots.Union(waiting.Minus(unheld))
+	}
+	return dots
 }
 
 // leaning returns the versions that rest on an inventory's word alone.

@@ -376,3 +376,37 @@ func TestAFileThatASecondRescueFindsHasItsLastName(t *testing.T) {
 	second.wantFile("film", film)
 	second.wantNames(1)
 }
+
+func TestALostSaveUncoversNoLostSaveThatACheckpointLists(t *testing.T) {
+	for _, names := range [][]string{{"laptop", "tablet"}, {"laptop", "tablet", "desktop"}} {
+		t.Run(names[len(names)-1], func(t *testing.T) {
+			w, n := newGuarded(t, names...)
+			laptop, last := n[0], n[len(n)-1]
+			w.together(laptop, last, func() {
+				laptop.put("work/deck", []byte("draft"))
+				laptop.put(".git/HEAD", random(10))
+				laptop.gitCommit(0)
+			})
+			w.work(laptop)
+			whole := laptop.sides()[".git"]
+			m := w.unkept(laptop, n[1], func() {
+				laptop.put("work/deck", random(200_000))
+				laptop.gitCommit(1)
+				w.forgets(laptop, n[1])
+				laptop.put("work/deck", random(200_000))
+				laptop.gitCommit(3)
+			})
+			survivors := append([]*node{m}, n[2:]...)
+			for range 2 {
+				m.reboot()
+				if w.work(m); len(survivors) > 1 {
+					w.meet(m, last)
+				}
+			}
+			for _, n := range survivors {
+				n.wantFile("work/deck", []byte("draft"))
+				n.wantSide(".git", whole)
+			}
+		})
+	}
+}

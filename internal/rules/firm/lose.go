@@ -83,6 +83,19 @@ func (s *State) Replacers() map[causal.Dot]causal.Set {
 	return by
 }
 
+// ReplacedBy returns the spared versions that some pending ones replace, directly or by way of others that wait.
+func (s *State) ReplacedBy(dots causal.Set) (replaced causal.Set) {
+	for work := slices.Collect(dots.All()); len(work) > 0; work = work[1:] {
+		for _, old := range s.edges[work[0]].victims() {
+			if !replaced.Has(old) {
+				replaced.Add(old)
+				work = append(work, old)
+			}
+		}
+	}
+	return replaced
+}
+
 // Obstacles returns those of some versions that are waiting for their content, and that a
 // version in effect follows, directly or not. While they wait, it shows on no other device.
 // Those of own that lack no content count as in effect, since they have been.
