@@ -20,6 +20,10 @@ func TestNoCheckpointFromATripHidesTheDesktopsFiles(t *testing.T) {
 	}
 }
 
+func TestALostFilesChangeOfModeWaitsWithIt(t *testing.T) {
+	sweep(t, Sweep{Scene: "mishap-two", First: 7900000029, Seeds: 1})
+}
+
 func TestAKeeperThatLosesManyInventoriesTakesAnother(t *testing.T) {
 	sweep(t, Sweep{Scene: "stocked", First: 1116, Seeds: 1})
 }

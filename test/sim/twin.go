@@ -152,6 +152,11 @@ func (t twin) waived() (dots causal.Set) {
 	return dots
 }
 
+// isMadeOn reports whether h is a move or touch of some synced edit. It is waived with that, and not freed of it.
+func (t twin) isMadeOn(h twinHeader, edit causal.Dot) bool {
+	return h.empty && h.content.Stored() && t[edit].role == folder.Edit && t[edit].file == h.file && t[edit].content == h.content
+}
+
 // mayBeInEffect is inEffect for all the content that could have passed for synced. With
 // pastLost, a change need not wait for one that it follows, if such content of that one is gone.
 func (t twin) mayBeInEffect(surely func(twinHeader) bool, texts map[[16]byte]*text, pastLost bool) (group, replaced causal.Set) {
@@ -219,10 +224,17 @@ func (t twin) check(d *device, survivors []*device, texts map[[16]byte]*text, ex
 		return problemf(Same, "%v has admitted a version that nobody wrote", d)
 	}
 	waived := t.waived()
+	for dot, h := range t {
+		if slices.ContainsFunc(h.Needs, func(need causal.Dot) bool { return waived.Has(need) && t.isMadeOn(h, need) }) {
+			waived.Add(dot)
+		}
+	}
 	surely := func(h twinHeader) bool {
 		return slices.ContainsFunc(survivors, func(s *device) bool { return h.held[s] > max(s.lostAt, s.damagedAt) && !s.proc.lacks(h.content) })
 	}
-	sure, surelyReplaced := t.asSent(survivors).handingOnNeeds(waived).inEffect(surely, func(h twinHeader, need causal.Dot) bool { return waived.Has(need) && !h.cut })
+	sure, surelyReplaced := t.asSent(survivors).handingOnNeeds(waived).inEffect(surely, func(h twinHeader, need causal.Dot) bool {
+		return waived.Has(need) && !h.cut && !t.isMadeOn(h, need)
+	})
 	maybe, maybeReplaced := t.mayBeInEffect(surely, texts, true)
 	must.Get(0, d.proc.replica.View(func(tree *folder.Tree) {
 		if back := tree.Shown.Minus(maybe.Minus(surelyReplaced)); len(back) > 0 {
