@@ -107,6 +107,9 @@ func (s *Status) addInventory(in replica.InventoryStatus) {
 	case in.Recanted > 0:
 		s.Problems = append(s.Problems, "Only the lost devices had the latest version of "+text.Count(in.Recanted, "file")+
 			". Stop this device and start it again, to go back to what your devices do have.")
+	case !in.AwaitedUntil.IsZero():
+		s.Problems = append(s.Problems, "The hubs have failed to give some of the "+text.Count(in.Fetching, "file")+" that they kept for the rescue, and that this device lacks. "+
+			"Tell an admin, since their store may be at fault. This device goes on asking until "+text.Time(in.AwaitedUntil.Local())+".")
 	case in.Fetching > 0:
 		s.Notes = append(s.Notes, "This device is fetching "+text.Count(in.Fetching, "file")+" that the hubs have kept for a rescue.")
 	case in.Believed > 0 && len(s.Members) > 1:
