@@ -62,6 +62,7 @@ An inventory is one device's headers and firm marks, with some content, deposite
 | | 8. No file that a device has whole ends hidden behind a version that nobody has. |
 | | 9. Each save on a device that survives opens in the end. |
 | | 10. What a rescued machine has yet to fetch is still there when it next can. |
+| | 11. No checkpoint from a rescue has another device hide a whole file behind one that it lacks. |
 
 The first world runs on the product's own log, with its state for standbys. Its thief signs any record on any log that he has seen, offers it with each key that he has, and asks every keeper for every piece after each step.
 A schedule there has up to 16 steps, and one of inventories up to 30. The tests play 300 of each and 35 mutants, in about 6 CPU seconds. Sweeps of 72,000 and of 2,000,000 passed.
