@@ -34,6 +34,8 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 
 **The whole was sent again.** 32 MB left for a file of 18.9 MB. The whole named its half as the file that it was cut from, but a model counted only while nothing had replaced it, and the half is deleted at once. That deletion follows the whole, so it now counts. `TestASlowCopyIsSentOnce` bounds it.
 
+**The whole waited for its half.** Both were saves by one program, so a device with no room for the half never listed the whole, and could not read it from its holder. An older case showed that. A half now has no place in the order of changes, unless a deletion is to follow it.
+
 **A stop.** At first a stop left every new open file as `unfinished`. That broke an older case, in which the terminal is closed just after a write, and the manual's word that a stop saves open files. A stop by a signal now gives the name to a new file that has only grown, unless it has a half, a refused write or a copier. So a download that is stopped between two writes in its first four seconds still takes its name.
 
 **A sleep.** My first version left an unfinished file in its draft at a sleep, so two tests of the depot lost what was typed just before the lid closed. A sleep, a lock and a stop now renew the half.

@@ -114,7 +114,7 @@ func describeChange(tree *folder.Tree, d *folder.Draft, bulk bool) (c order.Chan
 		add(tree.NamesOf(d.File), false)
 	}
 	if d.CutFrom.Seq > 0 {
-		if model := tree.Named(d.CutFrom); model != nil {
+		if model := tree.Named(d.CutFrom); model != nil && !model.IsPart() { // A file does not wait for its own beginning.
 			add(tree.NamesOf(model.File), false)
 		}
 	}

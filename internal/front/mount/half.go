@@ -25,6 +25,7 @@ type half struct {
 	// changedAt is that of the open file when it was saved, which was at savedAt.
 	changedAt uint64
 	savedAt   time.Time
+	ordered   bool // see saveHalfAs
 }
 
 func (f *openFile) hasSavedHalf() bool { return f.half != nil && f.half.changedAt == f.changedAt }
@@ -71,16 +72,22 @@ func (sv *saver) isHalfDue(f *openFile) bool {
 }
 
 // keepsHalves reports whether an unfinished file gets a half that nobody has asked for. A part of a unit
-// or of a transaction is of no use. It is called with f's lock.
+// or of a transaction is of no use, and a file that still waits for its rules may yet be ignored. It is called with f's lock.
 func (sv *saver) keepsHalves(f *openFile) bool {
 	sv.mu.Lock()
-	inUnit := f.unitHold != nil
+	inUnit, stored, waits := f.unitHold != nil, f.node.stored, false
 	sv.mu.Unlock()
-	return !inUnit && !sv.isBare(f) && sv.mayHaveHalf(f)
+	if r := sv.folder.Replica(); stored.exists() {
+		_ = r.View(func(*folder.Tree) { waits = r.Withholds(stored.place) }) // The save meets any failure.
+	}
+	return !inUnit && !waits && !sv.isBare(f) && sv.mayHaveHalf(f)
 }
 
-// saveHalf is called with f's lock.
-func (sv *saver) saveHalf(f *openFile) error {
+// saveHalf saves one that nothing follows, or the whole would not be listed where the half does not fit. It is called with f's lock.
+func (sv *saver) saveHalf(f *openFile) error { return sv.saveHalfAs(f, false) }
+
+// saveHalfAs is saveHalf. ordered says that its program's later changes are to follow it.
+func (sv *saver) saveHalfAs(f *openFile, ordered bool) error {
 	ref, key, err := f.seal()
 	if err != nil {
 		return err
@@ -88,16 +95,16 @@ func (sv *saver) saveHalf(f *openFile) error {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	n := f.node
-	if !f.dirty || f.hasSavedHalf() {
+	if !f.dirty || f.hasSavedHalf() && (f.half.ordered || !ordered) {
 		return nil
 	}
 	var next half
 	if f.half != nil {
 		next = *f.half
 	}
-	next.changedAt, next.savedAt = f.changedAt, time.Now()
+	next.changedAt, next.savedAt, next.ordered = f.changedAt, time.Now(), ordered
 	if ref.Size > 0 {
-		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}, Base: &next.entry, From: f.lease, Part: true}
+		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}, Base: &next.entry, From: f.lease, Part: true, Unordered: !ordered}
 		if next.dir == nil {
 			at := sv.halfSpot(f, n.spot)
 			next.dir, next.at, opts.Model = at.parent.dir.view, at.slot(), cmp.Or(f.source, f.model)
@@ -121,7 +128,7 @@ func (sv *saver) saveOutputs(in Call, name string) {
 	if n := sv.childOf(in.Node, name); len(sv.held) > 0 && n != nil && n.stored.size > 0 && !n.private {
 		by := sv.seen.programs.of(in.Pid)[0]
 		for _, f := range sv.heldFiles() {
-			if by != 0 && !n.maker.is(by) && f.node != n && f.dirty && !f.hasSavedHalf() && f.unitHold == nil && f.node.lastWriter.is(by) {
+			if by != 0 && !n.maker.is(by) && f.node != n && f.dirty && f.unitHold == nil && f.node.lastWriter.is(by) {
 				outputs = append(outputs, f)
 			}
 		}
@@ -141,7 +148,7 @@ func (sv *saver) saveOutput(f *openFile) error {
 	case isLog && !f.isDatabase():
 		return sv.saveUnasked(f)
 	case sv.isUnfinished(f) && sv.keepsHalves(f):
-		return sv.saveHalf(f)
+		return sv.saveHalfAs(f, true)
 	}
 	return nil
 }
@@ -163,7 +170,7 @@ func (sv *saver) moveHalf(f *openFile, named spot) {
 	}
 	to := sv.halfSpot(f, named)
 	opts := folder.RenameOptions{NoReplace: true, To: &to.parent.dir.id}
-	e, err := sv.made(ifStill(h.dir, h.at.name, &h.entry).By(f.program().writer()).Rename(sv.ctx, h.at.name, to.name, opts))
+	e, err := sv.made(ifStill(h.dir, h.at.name, &h.entry).Rename(sv.ctx, h.at.name, to.name, opts))
 	if err == nil {
 		h.dir.Moved(h.at.name, to.parent.dir.id, to.name)
 		h.dir, h.at, h.entry = to.parent.dir.view, to.slot(), *e

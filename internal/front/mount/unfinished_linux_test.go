@@ -180,3 +180,17 @@ input("deleted\n")'`).await("deleted")
 	a.world.Eventually("the deletion arrives", func() error { return errIf(strings.Contains(b.Run("ls", "d"), "source"), "it has not") })
 	b.expectOutput(eachFile, "./archive?=text\n")
 }
+
+func TestAWholeFileIsListedThoughItsHalfHasNotCome(t *testing.T) {
+	a, b := pair(t, "dd")
+	b.Run("limit", "--download", "20kB")
+	a.world.Settle(a.Node, b.Node)
+	data, p := noise(8<<20), a.start(`exec dd bs=1M status=none of=film`)
+	for _, piece := range [][]byte{data[:4<<20], data[4<<20:]} {
+		_, err := p.in.Write(piece)
+		must(t, err)
+		a.Run("sync", "--wait", "saved")
+	}
+	p.finish()
+	b.awaitOutput(`stat -c %s film 2> /dev/null || true`, fmt.Sprintln(len(data)))
+}

@@ -297,7 +297,7 @@ type Draft struct {
 	stamped bool
 	// oldMeaning is from its Write.
 	oldMeaning unit.Meaning
-	// Unordered is set on a strike that has no place in the order of changes.
+	// Unordered is set on a change that has no place in the order of changes.
 	Unordered bool
 	// New is for the replica, which sets it on a user's new file, link or directory.
 	New bool
