@@ -12,10 +12,12 @@ import (
 // A local file with no note may be a copy that was taken from the mount or from an export, before the version that it would replace.
 
 // isNewTop reports whether the folder had nothing at the top, which is the first item's path.
-func (p *Put) isNewTop(ctx context.Context, name, at string) bool {
-	if name == "." {
-		_, err := p.Folder.Stat(ctx, at)
-		p.newTop = files.HasNoPlace(err)
+func (p *Put) isNewTop(name, at string) bool {
+	if name == "." && !p.Replace {
+		p.view(func(t *folder.Tree) {
+			_, err := t.Lookup(at)
+			p.newTop = files.HasNoPlace(err)
+		})
 	}
 	return p.newTop
 }
@@ -33,7 +35,8 @@ func (m *merge) reviewOrigin(ctx context.Context, item *files.Item) {
 
 // mayLack reports whether a local file may have been made without the version that is at a path.
 func (m *merge) mayLack(ctx context.Context, at string, local *files.File) bool {
-	now, _ := m.Folder.Stat(ctx, at) // The save meets any failure.
+	var now files.Entry
+	m.view(func(t *folder.Tree) { now, _ = t.Lookup(at) }) // A new file does not wait for the device to catch up.
 	if now.Kind != folder.File || now.Content.Sum == local.Content.Sum {
 		return false
 	}
