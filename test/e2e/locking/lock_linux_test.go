@@ -197,7 +197,11 @@ func TestLockLeavesNothingInMemory(t *testing.T) {
 		began := time.Now()
 		a.Run("unlock")
 		t.Logf("unlock took %v", time.Since(began))
-		if got, err := os.ReadFile(filepath.Join(dir, draft)); string(got) != unsaved {
+		kept, err := filepath.Glob(filepath.Join(dir, draft+"*")) // It is beside its name, unless a child of this process has closed it.
+		if err != nil || len(kept) != 1 {
+			t.Fatalf("the file that was open is at %q: %v", kept, err)
+		}
+		if got, err := os.ReadFile(kept[0]); string(got) != unsaved {
 			t.Errorf("the file that was open holds %q: %v", got, err)
 		}
 	}
