@@ -8,7 +8,7 @@
 
 **Cost.** A script that puts a new temporary file at each run leaves a spare conflict copy each time, once someone has read that path with `get` or `cat`. It needs `--replace`, `put -` or a fixed local name. One that reads before it writes is unaffected, and so are two known files that take turns.
 
-**Not taken.** Keeping both at a path that no command has read. `put a f; put b f` would then be a conflict. So copies that were taken from the mount, or from the local file that was first put, [still take turns](../../test/known/testdata/copies-from-the-mount-take-turns.py) at such a path.
+**Not taken.** Keeping both at a path that no command has read. `put a f; put b f` would then be a conflict. So copies that were taken from the mount, or from the local file that was first put, still took turns at such a path.
 
 **Tests.** `TestEachOfSeveralEditedCopiesIsKeptThoughNoCommandMadeThem`, `TestNewLocalFilesTakeTurnsAtAPathThatIsNeverOrAlwaysRead`.
 The end of `TestEachOfSeveralEditedCopiesIsKeptThoughItHasBeenMoved` read a path and put three new files, and wanted only the last. Those are this bug's very steps, so it now reads after each `put`.

@@ -37,7 +37,7 @@ type adminDevicesCmd struct {
 	AtRisk    bool     `help:"Only members with files that are neither synced nor deposited, the oldest first."`
 	Unsealed  bool     `help:"Only members whose files an eviction would not seal."`
 	Outdated  bool     `help:"Only members that are too old to sync, or not known to run the least version that the policy requires."`
-	NoStandby bool     `help:"Only members of circles that could not be rescued, or should have a new standby, and why."`
+	NoStandby bool     `help:"Only members of circles that could not be rescued, or should have a new standby, and why. A circle with no member shows its former ones."`
 }
 
 func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
@@ -53,10 +53,13 @@ func (c *adminDevicesCmd) Run(ctx context.Context, e *env) error {
 				err = more
 			}
 		}
-		bounds := a.Operator.KnownBounds()
+		bounds, peopled := a.Operator.KnownBounds(), map[string]bool{}
+		for _, d := range devices {
+			peopled[d.Circle] = peopled[d.Circle] || d.State == "member"
+		}
 		devices = slices.DeleteFunc(devices, func(d admin.Device) bool {
 			return c.NotSeen != nil && !d.UnseenFor(time.Duration(*c.NotSeen*float64(day))) || c.Unsynced && !d.HasUnsynced() || c.Unsealed && !d.Exposed() ||
-				c.Outdated && !d.Below(bounds) || c.AtRisk && !d.AtRisk() || c.NoStandby && (d.State != "member" || unready[d.Circle] == "")
+				c.Outdated && !d.Below(bounds) || c.AtRisk && !d.AtRisk() || c.NoStandby && (d.State != "member" && peopled[d.Circle] || unready[d.Circle] == "")
 		})
 		if c.Unsynced || c.AtRisk {
 			e.notef("%s", admin.Uncounted)

@@ -11,7 +11,7 @@ func TestAHelpdeskAloneCannotDestroyALoneUsersFiles(t *testing.T) {
 	c.desk.Run("admin", "evict", "ada", "laptop", "--yes")
 	c.desk.Run("admin", "evict", "ada", "--standby", "--forgo", "--yes")
 	c.refuses(c.try(c.machine("early"), unasked), 1, "restore-shares")
-	c.says(c.Admin.Try(nil, "admin", "devices", "--no-standby").Stdout, "ada")
+	c.says(c.Admin.Try(nil, "admin", "devices", "--no-standby").Stdout, "ada", "no device and no standby")
 	c.refuses(c.desk.Try(nil, "admin", "restore-shares"), 1)
 
 	c.says(c.Admin.Try(nil, "admin", "restore-shares", "--without", "desk").Stderr, "ada has no device left")
