@@ -329,3 +329,24 @@ func TestAnEmptiedDeviceKnowsWhomItHasNotHeard(t *testing.T) {
 		t.Error("it would give the wrong warning of an eviction")
 	}
 }
+
+func TestALoneDeviceTellsOfALostEnvelopeAfterASecondJoins(t *testing.T) {
+	w, n := newWorld(t, "a")
+	a := n[0]
+	body := a.storedBody(a.write("f0"))
+	a.write("g0", "g1")
+	w.run(time.Second)
+	w.checkpointAll(a)
+	a.restart(func() {
+		a.flip("index-*/*.seg", body)
+		a.dropIndex()
+	})
+	w.run(5 * time.Second)
+	w.admit(a, "b")
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.restart(func() {})
+	w.connectAll()
+	w.run(10 * lossDelay)
+	a.wantVerifyToFail()
+}

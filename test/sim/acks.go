@@ -89,6 +89,8 @@ type barrier struct {
 	receipt *replica.Receipt
 	level   replica.Level
 	at      int
+	// listed has the files that were listed as it began.
+	listed causal.Set
 }
 
 func (w *world) sync() {
@@ -97,7 +99,26 @@ func (w *world) sync() {
 
 func (p *process) sync(level replica.Level) {
 	p.w.note(p.device, "sync")
-	p.barriers = append(p.barriers, barrier{p.replica.Barrier(level), level, p.w.ledger.tick()})
+	b := barrier{receipt: p.replica.Barrier(level), level: level, at: p.w.ledger.tick()}
+	_ = p.replica.View(func(t *folder.Tree) { b.listed = slices.Clone(t.Files) }) // a removed device lists none
+	p.barriers = append(p.barriers, b)
+}
+
+// checkListed reads, from the devices' stores, each file that a sync which has passed began with and still lists.
+// It can do so only while all are running, and none has lost anything of which the others may not know.
+func (p *process) checkListed(b barrier) {
+	unfit := func(d *device) bool { return d.proc == nil || !d.honest() || d.lostAt > 0 || d.damagedAt > 0 }
+	if slices.ContainsFunc(p.w.devices, unfit) || len(p.inReach()) < len(p.w.devices) {
+		return
+	}
+	var files []*folder.Version
+	_ = p.replica.View(func(t *folder.Tree) { files = slices.Collect(t.Each(t.Files.Intersect(b.listed))) })
+	for _, v := range files {
+		p.w.counts["read after a sync"]++
+		if !slices.ContainsFunc(p.w.devices, func(d *device) bool { return !d.proc.lacks(v.Content) }) {
+			p.w.fail(Honest, "%v's sync passed, and no device has the listed file %s", p.device, v.Name)
+		}
+	}
 }
 
 // checkBarriers holds a sync that returns to the files saved before it. It
@@ -113,6 +134,7 @@ func (p *process) checkBarriers() {
 		} else if !ok {
 			return err != nil
 		}
+		p.checkListed(b)
 		var covered []*save
 		_ = p.replica.View(func(t *folder.Tree) { // a removed device reaches no level
 			covered = slices.DeleteFunc(slices.Clone(p.waiting), func(s *save) bool { return s.at > b.at || t.Replaced(s.last.Dot) })

@@ -56,6 +56,7 @@ var advice = [][2]string{
 	{"`lockbox restore --device * --since TIME` undoes it", "choose “Undo changes” beside it"},
 	{"`lockbox restore --device * --since *`", "“Undo changes”"},
 	{", first with `--dry-run`", ""},
+	{"give a file's name, or --at TIME", "choose a file under “Deleted”, or “Restore to a date”"},
 	{"`lockbox rescue --empty` goes on without it", "choose “Go on without it”"},
 	{"run the rescue again today with `--before DEVICE=now`, before you start this one", "run the rescue again, and take all of its work"},
 	{"run `lockbox standby on`", "choose “Be ready for a rescue”"},

@@ -1,11 +1,14 @@
 package web
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 
 	"lockbox/internal/front/api"
 )
+
+var errNotThereThen = errors.New("history does not have this directory at that time. If it was made later, choose a later time")
 
 // rewindTo restores the directory in the address to the time on the screen, as how qualifies that.
 func (u ui) rewindTo(r *http.Request, how api.Restoring) (api.Change, error) {
@@ -17,7 +20,11 @@ func (u ui) rewindTo(r *http.Request, how api.Restoring) (api.Change, error) {
 	if err != nil {
 		return api.Change{}, err
 	}
-	return u.client.Change(saved).RestoreWith(r.Context(), dir, how)
+	change, err := u.client.Change(saved).RestoreWith(r.Context(), dir, how)
+	if api.HasCode(err, api.CodeNotFound) {
+		err = errNotThereThen
+	}
+	return change, err
 }
 
 // planRewind also returns the versions that would be replaced, by path. The list does not change if a listed file does.

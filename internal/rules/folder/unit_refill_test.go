@@ -2,6 +2,7 @@ package folder
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"lockbox/internal/rules/circle"
@@ -79,4 +80,48 @@ func TestARefillNeedsNoSealOfALastDeletion(t *testing.T) {
 	if got := b.listing(); len(got) != 4 {
 		t.Errorf("the deleter has %q", got)
 	}
+}
+
+func TestARefillThatIsCutOffIsFinishedByAnother(t *testing.T) {
+	for _, deletion := range [][]string{{"o"}, {"o/.git/0", "o/.git/d/1", "o/.git/d", "o/.git", "o/f", "o"}} {
+		for _, order := range []string{"mover deleter", "mover third", "deleter mover", "deleter third", "third mover", "third deleter"} {
+			for sent, last := 0, false; !last; sent++ {
+				devices, want := moveAndDelete(t, deletion)
+				first, second := devices[strings.Fields(order)[0]], devices[strings.Fields(order)[1]]
+				before := len(first.log)
+				first.refill()
+				last = before+sent == len(first.log)
+				for _, v := range first.log[:before+sent] {
+					second.receive(v)
+				}
+				second.Settle()
+				second.refill()
+				if got := second.listing(); !slices.Equal(got, want) {
+					t.Errorf("%s, after the deletion of %q and %d versions of the refill: the second has %q", order, deletion, sent, got)
+				}
+			}
+		}
+	}
+}
+
+// moveAndDelete returns three devices that have heard of a project's move and of its deletion, and what the mover had.
+func moveAndDelete(t *testing.T, deletion []string) (map[string]*device, []string) {
+	mover, deleter, third := newDevice(t, "A"), newDevice(t, "B"), newDevice(t, "C")
+	for _, path := range []string{"o/f", "o/.git/0", "o/.git/d/1"} {
+		mover.putStamped(path)
+	}
+	deleter.pull(mover)
+	third.pull(mover)
+	mover.stamping(func(p *Plan) error { return p.Rename("o", "p", RenameOptions{}) })
+	had := mover.listing()
+	for _, path := range deletion {
+		deleter.stamping(func(p *Plan) error { return p.Remove(path, true) })
+	}
+	devices := map[string]*device{"mover": mover, "deleter": deleter, "third": third}
+	for _, d := range devices {
+		d.hooks.Self = d.id
+		d.pull(mover)
+		d.pull(deleter)
+	}
+	return devices, had
 }

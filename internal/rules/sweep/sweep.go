@@ -147,8 +147,9 @@ func (l *Log) tidies(d *Deletion) bool {
 // A program tidies away its locks and journals, and an undo deletes what is not wanted. Their deletions count
 // only if there is no other, and nothing has happened since. But a script that mirrors a directory also saves and
 // then deletes. So the very last deletion counts if its program had no lock: to take it back gives a state that was.
+// What a restore to a time has deleted comes last of all.
 func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
-	var meant, latest *Change
+	var meant, latest, rewound *Change
 	hadLock := false
 	for _, events := range l.events {
 		for i := range events {
@@ -159,6 +160,9 @@ func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
 			}
 			if d.Cause == causal.ByUser && (meant == nil || d.after(meant)) && !l.tidies(d) {
 				meant = &d.Change
+			}
+			if d.Cause == causal.ByRestore && (rewound == nil || d.after(rewound)) {
+				rewound = &d.Change
 			}
 			if d.operation() != l.lastDeletion.operation() {
 				continue
@@ -173,6 +177,8 @@ func (l *Log) LastOpen(pace func()) (end Change, ok bool) {
 		return *latest, true
 	case meant != nil:
 		return *meant, true
+	case rewound != nil:
+		return *rewound, true
 	}
 	return end, false
 }
