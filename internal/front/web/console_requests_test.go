@@ -330,9 +330,9 @@ func TestGoingBackShowsTheQuestionThatWasAnswered(t *testing.T) {
 	w := proctest.New(t)
 	company := w.Org(1)
 	laptop := company.Circle("ana", "laptop")[0]
+	earlier := nextSecond().Format("2006-01-02T15:04:05")
 	company.Admin.Run("admin", "policy", "--unlock", "hub")
 	awaitDevice(w, company, laptop, isSealed)
-	earlier := nextSecond().Format("2006-01-02T15:04:05")
 	laptop.Run("lock")
 	later := nextSecond().Format("2006-01-02T15:04:05")
 	b := browse(t, w, serve(t, company.Admin, "admin", "console"))
