@@ -17,6 +17,8 @@
 **Which later edits need no rest?** One that builds on a parcel with all of the earlier version, since the depot keeps that parcel's chunks for it. The prototype remembered those edits in memory, so each restart made them differences again, and a large one lost its verdict.
 A new mark in the label was the next idea. Neither is needed: such a content can be had from the depot alone, so the label leaves it out of `Partial`. That is true for a reader of any release.
 
+That label misled the merging of parcels for a spare: it listed all of such an edit's chunks, and a small room refused it at every start (2 of 823 tight schedules). Such parcels now stay unmerged if their chunks do not fit.
+
 **Only on a parcel that no member has reported.** Otherwise a spare in a drawer would keep a chain of all earlier differences at the worth of the newest. After a collection the next edit lists all of its chunks, and the depot says which it lacks.
 
 **A difference does not wait for the rest of the edit before it.** In the prototype the second save waited until all of the first had left, and so would not have arrived if the lid had closed then.

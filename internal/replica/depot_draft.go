@@ -141,7 +141,17 @@ func (r *Replica) slow() causal.Set {
 	}
 	placed, _ := r.placed()
 	d.burden.Keep(pending.Minus(placed.Content).Minus(d.memory.Placed), tree.Past.Union(tree.Stubs))
-	return d.burden.Slow(d.memory.Room, r.inParts())
+	slow := d.burden.Slow(d.memory.Room, r.inParts())
+	var passing causal.Set // These pass with a successor that is in the depot, and hold nothing up.
+	for _, dot := range slices.Backward(slow.Minus(tree.Shown).Minus(tree.Waiting).Take(step)) {
+		v := tree.Get(dot)
+		if v == nil {
+			continue
+		} else if by := v.ReplacedBy(); placed.Content.Has(by) || d.memory.Placed.Has(by) || passing.Has(by) {
+			passing.Add(dot)
+		}
+	}
+	return slow.Minus(passing)
 }
 
 // isHeavy reports whether a version is a save by this device of which an import would need the shared room.

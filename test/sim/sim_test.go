@@ -65,6 +65,16 @@ func TestASaveIsDepositedBehindAVersionThatItsSecondSuccessorHasRetired(t *testi
 	sweep(t, Sweep{Scene: "tight-late", First: 26328002664, Seeds: 1})
 }
 
+func TestNoMergeIsTriedThatWouldTakeRoomForItsBases(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-spare", First: 27100000156, Seeds: 1})
+	sweep(t, Sweep{Scene: "tight-spare", First: 27100000286, Seeds: 1})
+}
+
+func TestNoSavePassesADepositedOneWhoseForerunnerNeverLeft(t *testing.T) {
+	sweep(t, Sweep{Scene: "tight-two", First: 27100000155, Seeds: 1})
+	sweep(t, Sweep{Scene: "tight-spare", First: 27100000721, Seeds: 1})
+}
+
 func TestNoBaseIsSentForAnEditThatIsOnlyHistory(t *testing.T) {
 	sweep(t, Sweep{Scene: "tight-three", First: 8510003127, Seeds: 1})
 	sweep(t, Sweep{Scene: "tight-late", First: 8510003163, Seeds: 1})
