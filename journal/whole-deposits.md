@@ -58,3 +58,4 @@ That is at most 7% more bytes. One run cannot tell it from chance, since 0.4.0's
 It had missed the whole family: it never purged, so no chunk was freed, and it excused a file that its holders had let go as deleted. The scene `lost-laptop` has edits and renames of files of up to 600 kB, histories of a minute or a byte, purges, kills, sittings with no hub, and an eviction before `recover`. Its last check has no excuse. On 0.4.0, 153 of 300 schedules fail.
 
 Its first sweep hung in 12 of 849 schedules. That was the simulator's own: a purge brings a checkpoint, and the one thread entered the store twice.
+With that mended, 24,676 fresh schedules lost nothing: 17,568 from seed 27000000000, and 7,108 from 27200000000 on a later build.

@@ -109,11 +109,23 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 	if why == "" && len(whole) == 0 {
 		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Union(contents).Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })
 	}
+	if why == "" && len(whole) == 0 && w.hasLostAParcelOf(p.visit.keeper, id) { // Nobody can tell that it brought nothing new.
+		why = lostByAKeeper
+	}
 	if why == "" {
 		w.fail(Durable, "%v calls what %.6s has left incomplete, and does not take %v, which lack nothing", p.device, id, whole)
 	} else {
 		w.excuse(why)
 	}
+}
+
+// hasLostAParcelOf reports whether a keeper lists one of a device's, and cannot give even its label.
+func (w *world) hasLostAParcelOf(k *keeper, id circle.DeviceID) bool {
+	hoard := &w.depots.hoard
+	return slices.ContainsFunc(k.Parcels(), func(s *parcel.Sealed) bool {
+		n := hoard.find(s.ID)
+		return len(s.Data) == 0 && n >= 0 && must.Get(parcel.Parse(hoard.parcels[n].Data)).Depositor == id
+	})
 }
 
 // headless returns those of some versions of which the stock has no header, not even a bare one.
