@@ -83,6 +83,57 @@ func TestADepositedRenameKeepsItsContent(t *testing.T) {
 	}
 }
 
+// Its one version names nothing in it, so the deleter's history has to say what it had.
+func TestADepositedRenameOfADirectoryKeepsItsFiles(t *testing.T) {
+	removeAll := func(n *node) { n.plan(func(p *folder.Plan) error { return p.Remove("old", true) }) }
+	frees := map[string]func(*node){
+		"a full disk": func(n *node) {
+			n.mu.Do(func() { n.health.diskError(errNoRoom) })
+			removeAll(n)
+		},
+		"a purge": func(n *node) {
+			removeAll(n)
+			n.purgeBy((*Replica).Purge)
+		},
+		"history's limit": func(n *node) {
+			n.reboot(func() { n.cfg.Retention = folder.Retention{Age: folder.None, Bytes: folder.None} })
+			removeAll(n)
+		},
+	}
+	for how, free := range frees {
+		for when, evicted := range map[string]bool{"offline": false, "evicted": true} {
+			t.Run(how+", "+when, func(t *testing.T) {
+				w, n := newTown(t, "laptop", "desktop")
+				laptop, desktop := n[0], n[1]
+				files := map[string][]byte{"/scan": random(50_000), "/notes/letter": random(500), "/empty": {}}
+				w.together(laptop, desktop, func() {
+					for path, data := range files {
+						desktop.put("old"+path, data)
+					}
+				})
+				w.loseOnceDeposited(laptop, w.dial(laptop), laptop.move("old", "new"))
+				if evicted {
+					w.remove(desktop, laptop)
+				}
+				w.run(time.Minute)
+				free(desktop)
+				w.run(time.Minute)
+				desktop.mu.Do(func() { desktop.collector.Demand() })
+				w.run(time.Minute)
+				w.dial(desktop)
+				w.run(time.Minute)
+				if evicted {
+					must.Get(0, desktop.recover(laptop))
+				}
+				w.run(time.Minute)
+				for path, data := range files {
+					desktop.wantFile("new"+path, data)
+				}
+			})
+		}
+	}
+}
+
 func TestAPurgeFreesWhatARemovedDeviceHadOnceItIsKnownToHaveLeftNothing(t *testing.T) {
 	w, laptop, desktop, _ := editApart(t)
 	w.remove(desktop, laptop)
