@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -45,10 +46,13 @@ func (p *hubPool) standings(ctx context.Context, r removal) ([]reply[standing], 
 			err = errors.Join(err, fmt.Errorf("%s still takes deposits, and so %w: try again or, to give that up, stop it first", addr, errPassing))
 		}
 	}
+	if err == nil {
+		err = p.checkHeirs(ctx, r, reached) // First, since what an heir finds missing is then owed to it.
+	}
 	if err != nil {
 		return nil, err
 	}
-	return reached, errors.Join(p.askLastCopies(ctx, r, reached), failingHeirs(r, reached))
+	return reached, p.askLastCopies(ctx, r, reached)
 }
 
 // mayRun fails unless all that is known of a hub which has not answered says that it has stopped.
@@ -67,17 +71,36 @@ func mayRun(l *hubLink, failure error, others []reply[standing]) error {
 	return nil
 }
 
-// failingHeirs fails if a running hub is to leave its deposits to one that cannot show that it has them.
-func failingHeirs(r removal, running []reply[standing]) (err error) {
+// checkHeirs fails if a running hub is to leave its deposits to one that cannot show that it has them.
+func (p *hubPool) checkHeirs(ctx context.Context, r removal, running []reply[standing]) (err error) {
 	if !slices.ContainsFunc(running, func(s reply[standing]) bool { return r.guards(s.addr) }) {
 		return nil
 	}
+	failures, unchecked := map[string]string{}, map[string]bool{}
 	for _, s := range running {
-		if s.value.memory.StoreFailure != "" && !slices.Contains(r.leaving, s.addr) && !slices.Contains(r.without, s.addr) {
-			err = errors.Join(err, fmt.Errorf("the depot of %s fails, so its copies may be lost: mend that, remove that hub first, or give --without %[1]s", s.addr))
+		if slices.Contains(r.leaving, s.addr) || slices.Contains(r.without, s.addr) {
+			continue
+		} else if failure := s.value.memory.StoreFailure; failure != "" {
+			failures[s.addr] = failure
+		} else {
+			unchecked[s.addr] = true
 		}
 	}
+	_, refusals := patiently(ctx, p.linksWhere(func(addr string) bool { return unchecked[addr] }), checkStore)
+	for addr, refusal := range refusals {
+		failures[addr] = refusal.Error()
+	}
+	for _, addr := range slices.Sorted(maps.Keys(failures)) {
+		err = errors.Join(err, fmt.Errorf("the depot of %s fails (%s), so its copies may be lost: mend that, remove that hub first, or give --without %[1]s", addr, failures[addr]))
+	}
 	return err
+}
+
+func checkStore(ctx context.Context, hub *wire.Caller) (*wire.Done, error) {
+	if hub.Before6() {
+		return &wire.Done{}, nil
+	}
+	return wire.Call[wire.Done](ctx, hub, &wire.CheckStore{})
 }
 
 // askLastCopies has each running hub that is to leave find out, at this moment, who else has its logs and parcels.

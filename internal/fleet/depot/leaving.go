@@ -4,12 +4,15 @@ package depot
 // after the removal began counts, and only while they are heard.
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"lockbox/internal/base/pace"
+	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 )
 
@@ -54,6 +57,32 @@ func (d *Depot) draining() bool { return time.Now().UnixNano() < d.leaving.until
 
 // drained reports whether the depot stores nothing more of this talk's.
 func (t *talk) drained() bool { return !t.withKeeper() && t.account.depot.draining() }
+
+// CheckStore lists the packs now, and tells the books of those that have gone. A hub that is leaving then sends their bytes again.
+func (d *Depot) CheckStore(ctx context.Context) error {
+	if d.options.Off {
+		return nil
+	} else if err := d.countPacks(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	unlisted, err := d.packs.Unlisted(ctx)
+	if err != nil {
+		return fmt.Errorf("list its directory or bucket: %w", err)
+	} else if len(unlisted) == 0 {
+		return nil
+	}
+	absent := map[uint64]bool{}
+	for _, a := range d.accounts() {
+		if a.empty.Load() {
+			continue
+		} else if err := a.seek(ctx, func(p rules.Place) bool { return unlisted[p.Pack] && !p.Missed }, absent); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // LastCopies counts the circles of which the other keepers are not known to have all that is here, or that miss some of it.
 // It offers those again, and waits a moment for the answers.

@@ -1,9 +1,12 @@
 package depot_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -179,4 +182,50 @@ func TestAFormerKeeperDoesNotWaitForOneWithNoDepot(t *testing.T) {
 			t.Fatal("the former keeper holds on")
 		}
 	})
+}
+
+// lapsingStore can come to list nothing and have nothing, or to fail.
+type lapsingStore struct {
+	blob.Store
+	fault atomic.Pointer[error]
+}
+
+func (s *lapsingStore) List(ctx context.Context) (map[string]int64, error) {
+	if err := s.fault.Load(); err == nil {
+		return s.Store.List(ctx)
+	} else if !errors.Is(*err, blob.ErrLost) {
+		return nil, *err
+	}
+	return map[string]int64{}, nil
+}
+
+func (s *lapsingStore) Read(ctx context.Context, name string, b []byte, offset int64) error {
+	if err := s.fault.Load(); err != nil {
+		return *err
+	}
+	return s.Store.Read(ctx, name, b, offset)
+}
+
+func TestACopyInAStoreThatHasLapsedLetsNoHubGo(t *testing.T) {
+	for name, fault := range map[string]error{"emptied": blob.ErrLost, "down": errors.New("the store is down")} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 2, func(t *testing.T, w *world) {
+				leaving, staying := w.Hubs[0], w.Hubs[1]
+				store := &lapsingStore{Store: blob.Dir(disk.Dir(t.TempDir()), "hub")}
+				s := w.save(leaving, large)
+				w.Pass(time.Minute)
+				w.restart(staying, func() { staying.Depot.Store = store })
+				w.Pass(5 * time.Minute)
+				store.fault.Store(&fault)
+				if !errors.Is(fault, blob.ErrLost) {
+					w.refusesToRemove("the store is down", leaving)
+					store.fault.Store(nil)
+				}
+				w.Check(w.remove(leaving))
+				leaving.Stop()
+				w.Pass(5 * time.Second)
+				w.holds(staying, s)
+			})
+		})
+	}
 }

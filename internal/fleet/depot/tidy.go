@@ -24,7 +24,6 @@ const (
 // A tidier frees the space of what has gone, and finds what has been lost.
 type tidier struct {
 	*Depot
-	counted   bool              // every book has been read, so that a pack with no use has none
 	sought    map[*account]bool // by the last lookAgain
 	lastRound time.Time
 	took      time.Duration
@@ -39,7 +38,7 @@ func (t *tidier) tidy(ctx context.Context) error {
 	}
 	t.urgent.Retire(age)
 	t.bulk.Retire(age)
-	if err := errors.Join(t.bulk.Sync(), t.count(ctx)); err != nil {
+	if err := errors.Join(t.bulk.Sync(), t.countPacks(ctx)); err != nil {
 		return err
 	}
 	err := errors.Join(t.sweep(ctx), t.lookAgain(ctx))
@@ -53,17 +52,17 @@ func (t *tidier) tidy(ctx context.Context) error {
 	return err
 }
 
-func (t *tidier) count(ctx context.Context) error {
-	if t.counted {
+func (d *Depot) countPacks(ctx context.Context) error {
+	if d.counted.Load() {
 		return nil
 	}
-	for _, a := range t.accounts() {
+	for _, a := range d.accounts() {
 		if _, err := a.use(secondHand, func(*rules.Book) {}); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
 	}
-	t.counted = true
-	pace.Poke(t.packs.Sealed)
+	d.counted.Store(true)
+	pace.Poke(d.packs.Sealed)
 	return nil
 }
 

@@ -222,6 +222,8 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 	case *wire.Drain:
 		d.depot.Drain(m.On)
 		return &wire.Done{}, nil
+	case *wire.CheckStore:
+		return &wire.Done{}, d.depot.CheckStore(ctx)
 	case *wire.ListSeals:
 		return d.shares.listSeals(m)
 	case *wire.ListStandbys:

@@ -166,11 +166,7 @@ func (p *Packs) Free(places ...depot.Place) {
 func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 	before := p.pick(func(uint64, *pack) bool { return true })
 	sealed := p.pick(func(_ uint64, k *pack) bool { return k.file == nil })
-	home, err := list(ctx, p.home) // First, since packs move from here.
-	var away map[uint64]int64
-	if err == nil && p.store != nil {
-		away, err = list(ctx, p.store)
-	}
+	home, away, err := p.listBoth(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -189,6 +185,24 @@ func (p *Packs) Audit(ctx context.Context) (lost map[uint64]bool, err error) {
 		k.lost = sealed[id] && home[id]+away[id] == 0
 		return k.lost && k.live > 0
 	}), nil
+}
+
+// Unlisted returns the same as Audit. It changes nothing, and so may run at any time.
+func (p *Packs) Unlisted(ctx context.Context) (map[uint64]bool, error) {
+	sealed := p.pick(func(_ uint64, k *pack) bool { return k.file == nil })
+	home, away, err := p.listBoth(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return p.pick(func(id uint64, k *pack) bool { return sealed[id] && home[id]+away[id] == 0 && k.live > 0 }), nil
+}
+
+func (p *Packs) listBoth(ctx context.Context) (home, away map[uint64]int64, err error) {
+	home, err = list(ctx, p.home) // First, since packs move from here.
+	if err == nil && p.store != nil {
+		away, err = list(ctx, p.store)
+	}
+	return home, away, err
 }
 
 // Sweep deletes the packs that were unused at the last call too, by when no reader

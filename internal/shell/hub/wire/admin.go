@@ -257,6 +257,11 @@ type Drain struct {
 	On bool
 }
 
+// CheckStore has a hub that is to stay find out whether its depot's packs are still there. It refuses if it cannot.
+type CheckStore struct {
+	_ struct{} `cbor:",toarray"`
+}
+
 // Left answers ListLeft.
 type Left struct {
 	_    struct{} `cbor:",toarray"`

@@ -67,6 +67,7 @@ var kinds = []Message{
 	&Clock{},
 	&AskArrivals{}, &Arrivals{},
 	&Spent{},
+	&CheckStore{},
 }
 
 var kindOf = func() map[reflect.Type]byte {
