@@ -26,9 +26,21 @@ type half struct {
 	changedAt uint64
 	savedAt   time.Time
 	ordered   bool // see saveHalfAs
+	// remover has deleted the open file. The half goes by its act, so that a restore of that act brings it back.
+	remover program
 }
 
-func (f *openFile) hasSavedHalf() bool { return f.half != nil && f.half.changedAt == f.changedAt }
+// hasSavedHalf reports whether the folder has all of f in its half, which anyone may delete or change. It is called with the table's lock.
+func (t *table) hasSavedHalf(f *openFile) bool {
+	h := f.half
+	if h == nil || h.changedAt != f.changedAt {
+		return false
+	} else if h.dir == nil {
+		return true
+	}
+	e, err := t.folder.In(h.entry.Parent).Stat(t.ctx, h.entry.Name)
+	return err == nil && e.Content.Sum == h.entry.Content.Sum
+}
 
 // begunAt returns the time in the name of f's half, which its draft has too. It is called with both locks.
 func (t *table) begunAt(f *openFile) time.Time {
@@ -66,7 +78,7 @@ func (sv *saver) isHalfDue(f *openFile) bool {
 			wait = scatteredHalfAfter
 		}
 	}
-	due := !f.hasSavedHalf() && time.Since(since) >= wait
+	due := time.Since(since) >= wait && !sv.hasSavedHalf(f)
 	sv.mu.Unlock()
 	return due && sv.isUnfinished(f) && sv.keepsHalves(f)
 }
@@ -95,7 +107,7 @@ func (sv *saver) saveHalfAs(f *openFile, ordered bool) error {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	n := f.node
-	if !f.dirty || f.hasSavedHalf() && (f.half.ordered || !ordered) {
+	if !f.dirty || sv.hasSavedHalf(f) && (f.half.ordered || !ordered) {
 		return nil
 	}
 	var next half
@@ -182,7 +194,8 @@ func (sv *saver) dropHalf(f *openFile) {
 	h := f.half
 	f.half = nil
 	if h != nil && h.dir != nil {
-		_, _ = sv.made(ifStill(h.dir, h.at.name, &h.entry).By(f.program().writer()).Unlink(sv.ctx, h.at.name, func() {})) // Otherwise it is a spare file.
+		by := cmp.Or(h.remover, f.program())
+		_, _ = sv.made(ifStill(h.dir, h.at.name, &h.entry).By(by.writer()).Unlink(sv.ctx, h.at.name, func() {})) // Otherwise it is a spare file.
 	}
 }
 

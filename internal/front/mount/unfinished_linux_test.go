@@ -194,3 +194,39 @@ func TestAWholeFileIsListedThoughItsHalfHasNotCome(t *testing.T) {
 	p.finish()
 	b.awaitOutput(`stat -c %s film 2> /dev/null || true`, fmt.Sprintln(len(data)))
 }
+
+func TestAnUnfinishedFileIsSavedAgainIfItsCopyGoes(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ script, others string }{
+		"deleted":            {`rm d/*`, ""},
+		"with its directory": {`rm -r d`, ""},
+		"overwritten":        {`for f in d/*; do read -r line < "$f" || true; printf mine > "$f"; done`, "mine\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			a.sh(`mkdir d`)
+			p, write := a.writing("d/new")
+			write("d/new", "part")
+			sync(a, b)
+			b.sh(c.script)
+			sync(b, a)
+			sync(a, b)
+			b.expectOutput(`for f in d/*; do cat "$f"; echo; done | sort`, c.others+"part\n")
+			p.finish()
+		})
+	}
+}
+
+func TestARestoredDirectoryHasTheCopyOfAFileThatWasOpen(t *testing.T) {
+	a, b := pair(t, "dd")
+	a.sh(`mkdir d`)
+	p, write := a.writing("d/new")
+	write("d/new", "part")
+	a.sh(`printf keep > d/keep`)
+	sync(a, b)
+	a.sh(`rm -r d`)
+	p.finish()
+	a.Run("restore", "d")
+	sync(a, b)
+	b.expectOutput(eachFile, "./d/keep=keep\n./d/new?=part\n")
+}
