@@ -83,8 +83,8 @@ At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first
 
 | Retired | What it expected, and why that is now wrong | Replaced by | Read |
 |---|---|---|---|
-| `mount-shows-a-parts-size-so-rsync-keeps-the-part` | Its set-up needs a part under the file's own name on another device. That is now [beside it](unfinished-files.md). | `TestAFileThatStaysOpenIsBesideItsNameElsewhere` | no |
-| `TestPartIsNotGivenOnceALaterStateIsKnown`, `TestDeletingAPartDeletesTheStateThatIsListed`, `TestLaterStateDoesNotOvertakeWhatItFollows`, `TestLaterStateIsFoundAmongManyThatWait`, `TestPartIsNotGivenWhileAMemberMayHaveARemovedDevicesRest`, `TestPartIsGivenOnceEveryMemberHasDeniedTheRest` | That readers get a later header in place of a part. Only a log has parts under its name now. | The same, and `TestNoOtherProgramPublishesAFileThatIsBeingWritten` | no |
+| `mount-shows-a-parts-size-so-rsync-keeps-the-part` | Its set-up needs a part under the file's own name on another device. That is now [beside it](unfinished-files.md). | `TestAFileThatStaysOpenIsBesideItsNameElsewhere` | yes |
+| `TestPartIsNotGivenOnceALaterStateIsKnown`, `TestDeletingAPartDeletesTheStateThatIsListed`, `TestLaterStateDoesNotOvertakeWhatItFollows`, `TestLaterStateIsFoundAmongManyThatWait`, `TestPartIsNotGivenWhileAMemberMayHaveARemovedDevicesRest`, `TestPartIsGivenOnceEveryMemberHasDeniedTheRest` | That readers get a later header in place of a part. Only a log has parts under its name now. | The same, and `TestNoOtherProgramPublishesAFileThatIsBeingWritten` | yes |
 
 ## With whole deposits
 
