@@ -353,6 +353,11 @@ func TestASideThatMatchesItsSumIsWholeAfterAPowerCut(t *testing.T) {
 	playTown(t, 23000789, 0)
 }
 
+func TestARestoreMissesAUnitThatWasMovedBeforeHistoryDroppedIt(t *testing.T) {
+	t.Parallel()
+	playTown(t, 73209473, 0)
+}
+
 func TestALookGivesADeletedSideNoCopy(t *testing.T) {
 	t.Parallel()
 	playTown(t, 7003271, 14931007)

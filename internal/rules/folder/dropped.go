@@ -37,17 +37,33 @@ func (t *records) noteDropped(v *Version) {
 	if !v.Kind.hasBody() && v.Kind != Dir {
 		return
 	}
-	ends := t.endsOf(v)
-	if ends == nil || t.firstUnder(key(historyRows, v.at.Parent[:], v.at.Name, "\x00"), 1) != nil {
+	left, hasLeft := t.leftItsPlace(v)
+	if !hasLeft || t.firstUnder(key(historyRows, v.at.Parent[:], v.at.Name, "\x00"), 1) != nil {
 		return
 	}
-	life := lifetime{t.madeAt(v), ends[0].Time}
+	life := lifetime{t.madeAt(v), left}
 	for _, id := range slices.Compact([]DirID{v.Parent, v.at.Parent}) {
 		all := withLifetime(t.lifetimesIn(id), life)
 		t.rows.Put(key(droppedRows, id[:]), compact.AppendList(nil, all, func(b []byte, l lifetime) []byte {
 			return binary.AppendVarint(binary.AppendVarint(b, l.from), l.to)
 		}))
 	}
+}
+
+// leftItsPlace returns when a past version's file or directory was deleted, or when the directory was moved to another.
+// Unlike a file, it has no other version that says where it was.
+func (t *records) leftItsPlace(v *Version) (at int64, hasLeft bool) {
+	if ends := t.endsOf(v); ends != nil {
+		return ends[0].Time, true
+	}
+	if v.Kind != Dir || v.Role != Edit {
+		return 0, false
+	}
+	next := t.Get(t.heir(v))
+	if next == nil || next.Kind != Dir || next.Parent == v.Parent {
+		return 0, false
+	}
+	return next.Time, true
 }
 
 // madeAt returns a time that is no later than the making of v's file.

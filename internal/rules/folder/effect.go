@@ -76,7 +76,7 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 	}
 	var victims []removed
 	e := effect{cause: v}
-	taken := map[causal.Dot]bool{}
+	taken, bareNotes := map[causal.Dot]bool{}, t.bareNotesBefore(v)
 	take := func(old, by *Version) {
 		if !taken[old.Dot] {
 			taken[old.Dot], victims = true, append(victims, removed{old, by.removal(old.Ref(), old)})
@@ -103,6 +103,9 @@ func (t *Tree) takeEffect(v *Version, gone *Removal) {
 			case old == nil:
 			case t.Waiting.Remove(ref.Dot):
 				e.overtaken = append(e.overtaken, old.Field(stampTag))
+				if bareNotes.Has(old.Dot) {
+					old.at.Name = noteName
+				}
 				t.retire(old, old.link(), removal, by)
 				t.notePassing(old)
 				t.noteOldNames(old)

@@ -188,7 +188,7 @@ func (v *Version) removal(ref causal.Ref, old *Version) Removal {
 	}
 	by := Removal{
 		Dot: v.Dot, Authors: []circle.DeviceID{v.Author}, Time: v.Time, order: v.Order, intent: v.Intent,
-		Deleted: v.Strike || v.Kind == Deleted && !v.endsUnit() || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
+		Deleted: v.Strike || (v.Kind == Deleted || v.isPlainNote()) && !v.endsUnit() || v.Kind == Cuts, echo: v.isEcho() && v.original() == ref,
 	}
 	if v.Repeats != nil && !by.echo {
 		all := v.Repeated()
