@@ -29,9 +29,10 @@ A wrong guess: that the depot would have to list inventories in a circle with no
 | The helpdesk countersigns the machine's join | Not built. An approval would become a second round trip with a draft, for every rescue. |
 | **An admin revives the standby, in a circle with no member** | Chosen. The rescue after it is the ordinary one. |
 
-A revival is a standby's join with an admin's signature alone. As a join, everything that reads logs already understands it. It is a new shape of record, which 0.4.0 refuses. That is bearable only because the circle has no member left to be cut off.
+A revival is a standby's join with an admin's signature alone. As a join, everything that reads logs already understands it. It is a new shape of record, which 0.4.0 refuses. That is bearable only because the circle has no member left to be cut off. [Earlier admins and keepers were overlooked](bugs/an-earlier-release-acts-on-part-of-a-revived-circle.md).
 
-`restore-shares` is run as routine, so it must not let a thief's own standby back: he may have kept its keys. It takes the oldest of the present phrase, and never one that went as a suspect with its lost sponsor. An admin's eviction, which warns and needs `--forgo` when no device is left, is final.
+`restore-shares` is run as routine, so it must not let a thief's own standby back: he may have kept its keys. It takes the oldest of the present phrase. An admin's eviction with no device left, which warns and needs `--forgo`, is final.
+One that may have gone as a suspect was at first final too, and [that let one helpdesk key destroy the files](bugs/a-helpdesk-ends-a-rescue-by-the-order-of-evictions.md). It now waits for `--revive USER`.
 
 ## What is left
 

@@ -18,46 +18,57 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
+// Revivals has the users whose standby is Back, and those whose standby is Doubted: it waits for an admin to vouch for it.
+type Revivals struct{ Back, Doubted []string }
+
+var errDoubtedStandby = errors.New("it may be a thief's")
+
 // ReviveStandbys brings a standby back in each circle that has lost its last one along with its devices, as standby.ToRevive
-// chooses. It returns their users, who can then be rescued. It needs the root key, and passes over whoever has another circle.
-func (lk *Locking) ReviveStandbys(ctx context.Context) (users []string, err error) {
+// chooses, with the admin's word for those of some users. It needs the root key, and passes over whoever has another circle.
+func (lk *Locking) ReviveStandbys(ctx context.Context, vouched ...string) (users Revivals, err error) {
 	r, err := lk.newRestorer(ctx)
 	if err != nil || !lk.self.register.Rescuing().AllowsRescue() {
-		return nil, err
+		return users, err
 	}
 	c, err := lk.logs.takeCensus(ctx)
 	if err != nil {
-		return nil, err
+		return users, err
 	}
 	settled := c.usersWithACircle()
 	stranded := func(one *counted) bool {
 		return !settled[dossier.Fold(one.User)] && slices.ContainsFunc(one.Devices, func(d dossier.Listed) bool { return d.Name == circle.StandbyName })
 	}
 	if err := c.fetch(ctx, lk.logs, stranded); err != nil {
-		return nil, err
+		return users, err
 	}
 	for id, one := range c.circles {
 		if !stranded(one) || lk.logs.isClosed(id) {
 			continue
 		}
-		revived, failure := lk.revive(ctx, r, lk.logs.dossier(id).Log)
-		if failure != nil {
+		named := slices.ContainsFunc(vouched, func(user string) bool { return dossier.Fold(user) == dossier.Fold(one.User) })
+		revived, failure := lk.revive(ctx, r, lk.logs.dossier(id).Log, named)
+		if errors.Is(failure, errDoubtedStandby) {
+			users.Doubted = append(users.Doubted, one.User)
+		} else if failure != nil {
 			err = errors.Join(err, fmt.Errorf("the standby of %q has not been brought back: %w", one.User, failure))
 		} else if revived {
-			users = append(users, one.User)
+			users.Back = append(users.Back, one.User)
 		}
 	}
-	slices.Sort(users)
+	slices.Sort(users.Back)
+	slices.Sort(users.Doubted)
 	return users, err
 }
 
-func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log) (bool, error) {
+func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log, vouched bool) (bool, error) {
 	var held wire.Standbys
-	var outdated error
+	var unready error
 	for _, keeper := range keepers.Of(r.list, log.ID()) {
-		if hub := r.hubs[keeper.Key]; hub != nil && hub.Before6() {
-			outdated = fmt.Errorf("upgrade the hub %s, and run this again", keeper.Addr)
-		} else if hub != nil {
+		if hub := r.hubs[keeper.Key]; hub == nil { // It may run 0.4.0, and would then take no later record of the circle.
+			unready = fmt.Errorf("start the hub %s, or remove it, and run this again", keeper.Addr)
+		} else if hub.Before6() {
+			unready = fmt.Errorf("upgrade the hub %s, and run this again", keeper.Addr)
+		} else {
 			told, err := wire.Call[wire.Standbys](ctx, hub, &wire.ListStandbys{Circles: []circle.ID{log.ID()}, Tickets: true})
 			if err != nil {
 				return false, err
@@ -65,11 +76,14 @@ func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log) (bo
 			held.Include(told)
 		}
 	}
-	id, ok := standby.ToRevive(log, func(id circle.DeviceID) bool { return held.Of(share.HomeOf(log.ID(), id)).Ticket != nil })
-	if !ok {
+	kept := func(id circle.DeviceID) bool { return held.Of(share.HomeOf(log.ID(), id)).Ticket != nil }
+	id, ok := standby.ToRevive(log, vouched, kept)
+	if _, possible := standby.ToRevive(log, true, kept); !possible {
 		return false, nil
-	} else if outdated != nil {
-		return false, outdated
+	} else if !ok {
+		return false, errDoubtedStandby
+	} else if unready != nil {
+		return false, unready
 	}
 	draft, err := log.Revive(id, lk.self.cert)
 	if err != nil {

@@ -167,10 +167,13 @@ func (d *desk) handle(ctx context.Context, c *wire.Conn, admin *org.Cert, m wire
 		return &wire.Done{}, d.submit(ctx, admin, m.Updates)
 	case *wire.Find:
 		index := d.find(m)
+		if err := d.legible(c, index); err != nil && m.User != "" {
+			return nil, err
+		}
 		return index, cmp.Or(d.doubt(len(index.Entries) == 0 && m.From == 0), d.backs(ctx, index))
 	case *wire.FindUsers:
 		index, lacking := d.findUsers(m.Users...)
-		return index, cmp.Or(d.doubt(lacking), d.backs(ctx, index))
+		return index, cmp.Or(d.legible(c, index), d.doubt(lacking), d.backs(ctx, index))
 	case *wire.Outline:
 		return d.outline(ctx, m)
 	case *wire.Itemise:

@@ -188,6 +188,8 @@ func (s *shares) bars(log *circle.Log, su *suit) *wire.Refusal {
 		return errNoRescues
 	case isGone(machine):
 		return errRemovedMachine
+	case su.conn.Before6() && log.Revived():
+		return wire.Refuse(wire.OutOfBounds, errRevived.Error())
 	case len(standbysOf(log, su.owner)) == 0:
 		return errNoStandby
 	}

@@ -46,25 +46,32 @@ func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 
 type adminRestoreSharesCmd struct {
 	Without []string `placeholder:"ADMIN" sep:"none" help:"Do not wait for this admin to run 'admin refill'. A device that only they know to be evicted can then unlock."`
+	Revive  []string `placeholder:"USER" sep:"none" help:"Bring this user's evicted standby back even if it may be a thief's. Ask them first."`
 }
 
 func (c *adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
-		users, unrevived := a.Locking.ReviveStandbys(ctx)
-		for _, user := range users {
+		users, unrevived := a.Locking.ReviveStandbys(ctx, c.Revive...)
+		for _, user := range users.Doubted {
+			e.notef("%s has no device left, and their standby is NOT back: it was evicted while they had one, perhaps as a thief's. "+
+				"To bring back their oldest all the same, run this again with --revive and their name.", user)
+		}
+		for _, user := range users.Back {
 			e.notef("%s has no device left, and their standby had been evicted. It is back, so their owner phrase and an approval rescue their files.", user)
 		}
 		homes, err := a.Locking.RestoreShares(ctx, c.Without...)
-		return cmp.Or(answered(err, func() error {
+		told := answered(err, func() error {
 			return e.result(struct {
 				Restored int      `json:"restored"`
 				Revived  []string `json:"revived,omitempty"`
-			}{homes, users}, func() {
+				Doubted  []string `json:"doubted,omitempty"`
+			}{homes, users.Back, users.Doubted}, func() {
 				e.printf("Restored the shares of %s.", text.Count(homes, "device"))
 				e.printf("If every hub lost a device's share, it must first try to unlock. Run this again for those that wake later.")
 				e.printf("The owner of such a device then runs `lockbox unlock`, and gives their phrase.")
 			})
-		}), unrevived)
+		})
+		return cmp.Or(unrevived, told)
 	})
 }
 

@@ -19,6 +19,11 @@ func (l *Log) Revive(standby DeviceID, admin *org.Cert) (*Draft, error) {
 
 func (b *Body) revives() bool { return b.Kind == Join && b.Cert != nil && !b.hasMember() }
 
+// Revived reports whether the log has a revival, which releases up to 0.4.0 cannot read past.
+func (l *Log) Revived() bool {
+	return slices.ContainsFunc(l.nodes, func(n *node) bool { return n.revives() })
+}
+
 // checkRevival is asked of the record's past.
 func (f *fold) checkRevival(n *node) error {
 	sameKey := func(g int) bool { return f.in.has(g) && bytes.Equal(f.nodes[g].KEM, n.KEM) }

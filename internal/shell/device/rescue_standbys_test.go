@@ -90,7 +90,7 @@ func TestTheRootKeyUndoesTheEvictionOfALoneUsersStandby(t *testing.T) {
 		own := laptop.Status().Rescue.Standby
 		laptop.standbyOn()
 		must.Get(laptop.Owner().StandbyOff(laptop.ctx(), laptop.phrase))
-		if users := must.Get(locking.ReviveStandbys(laptop.ctx())); users != nil {
+		if users := must.Get(locking.ReviveStandbys(laptop.ctx())).Back; users != nil {
 			c.t.Errorf("a member's own choice is undone, for %q", users)
 		}
 		laptop.down()
@@ -101,7 +101,7 @@ func TestTheRootKeyUndoesTheEvictionOfALoneUsersStandby(t *testing.T) {
 		if listed := must.Get(c.helpdesk.Rescues.Readiness(laptop.ctx(), "")); len(listed) != 1 || listed[0].Works {
 			c.t.Errorf("the admins' list has %+v", listed)
 		}
-		if users := must.Get(locking.ReviveStandbys(laptop.ctx())); !slices.Equal(users, []string{"user"}) {
+		if users := must.Get(locking.ReviveStandbys(laptop.ctx())).Back; !slices.Equal(users, []string{"user"}) {
 			c.t.Fatalf("it is undone for %q", users)
 		}
 		if result := fresh.rescuedBy(r); !result.PhraseKnown || !fresh.Log().Serves(own) || len(fresh.Log().Standbys()) != 1 {
@@ -120,7 +120,7 @@ func TestAnAdminsOrderToGiveTheFilesUpStands(t *testing.T) {
 		laptop.down()
 		must.Get(c.helpdesk.Evictor.Evict(laptop.ctx(), "user", "d0"))
 		must.Get(c.helpdesk.Evictor.EvictStandbys(laptop.ctx(), "user", []string{last}, true))
-		if users := must.Get(c.helpdesk.Locking.ReviveStandbys(laptop.ctx())); users != nil {
+		if users := must.Get(c.helpdesk.Locking.ReviveStandbys(laptop.ctx())).Back; users != nil {
 			c.t.Errorf("it is undone for %q", users)
 		}
 	})
