@@ -14,6 +14,6 @@ A sign-on server can have more notices than one list holds, so a closing comes i
 
 A circle whose enrolment is void still stands if a hub had it before the revocation, by [its time of arrival](dating-a-join.md). That replaces the founder's own date, which had let a backdated circle stay.
 
-**A wrong guess:** that every revocation should close. The root key's home is off most of the time. With no hub in reach it would void months of honest reinstatements. So it closes only after it has heard a hub, and otherwise asks to be run again.
+**A wrong guess:** that every revocation should close. The root key's home is off most of the time. With no hub in reach it would void months of honest reinstatements. So it closes only after it has heard a hub, and otherwise asks to be run again. An emptied hub is [no better than none](bugs/revocation-at-emptied-hubs-shuts-users-out.md).
 
 **Cost.** An honest grant that only absent hubs had is void: that user is enrolled, or reinstated, again. A circle that is refused is also let in once its user has a later enrolment that is unused, since that is the remedy for an honest one.

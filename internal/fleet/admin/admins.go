@@ -116,11 +116,15 @@ func parseInvitation(file []byte) (*keys, *org.HubList, error) {
 	return k, list, nil
 }
 
+// ErrUnclosed means that an admin is revoked, but that what they grant at a hub which has yet to hear may stand.
+var ErrUnclosed = errors.New("the hubs in reach may have lost some of their enrolments and reinstatements")
+
 // Revoke makes the hubs refuse an admin. The records that it signed stay valid, and
 // since its ledger can refill no hub, its evictions are entered in this one.
-// Announce says afterwards which hubs have yet to hear. With an ErrUncopied the revocation stands.
+// Announce says afterwards which hubs have yet to hear. With an ErrUncopied or an ErrUnclosed the revocation stands.
 func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 	before, _ := co.pool.recall(ctx) // A new list makes the hubs forget who has refilled them.
+	var unclosed error
 	err := co.pool.publish(ctx, func(d *draft) error {
 		certs := co.certified(name)
 		if len(certs) == 0 {
@@ -130,7 +134,12 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 			if cert.Key == co.self.cert.Key {
 				return errors.New("the admin who holds the root key cannot be revoked")
 			}
-			if len(d.running) > 0 && co.self.register.ClosedAt(cert.Key) == 0 { // Without a hub, this home may lack many honest ones.
+			switch {
+			case len(d.running) == 0 || co.self.register.ClosedAt(cert.Key) != 0: // Without a hub, this home may lack many honest grants.
+			case co.self.register.IsAdmin(cert) && !co.haveGrantsOf(cert.Key, d.running):
+				unclosed = fmt.Errorf("%q is revoked, but %w: have the other admins run `lockbox admin refill`, and then run `lockbox admin revoke` again, "+
+					"which voids any that are still missing (%w)", name, ErrUnclosed, ErrForgotten)
+			default:
 				d.closing = append(d.closing, cert.Key)
 			}
 			if co.self.register.IsAdmin(cert) {
@@ -147,9 +156,17 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 	}
 	err = co.logs.inherit(ctx, &before)
 	if err == nil || !slices.ContainsFunc(co.certified(name), co.logs.unsettled) {
-		return nil
+		return unclosed
 	}
-	return fmt.Errorf("%q is revoked, but %w: %w", name, ErrUncopied, err)
+	return errors.Join(fmt.Errorf("%q is revoked, but %w: %w", name, ErrUncopied, err), unclosed)
+}
+
+// haveGrantsOf reports whether one of some hubs has lost nothing since an admin was appointed, or has been refilled by them.
+func (co *Colleagues) haveGrantsOf(admin org.Key, hubs []reply[standing]) bool {
+	appointed := max(co.self.register.CertifiedAt(admin), co.self.home.firstMet())
+	return slices.ContainsFunc(hubs, func(r reply[standing]) bool {
+		return r.value.memory.Logs <= appointed || slices.Contains(r.value.memory.Refilled, admin)
+	})
 }
 
 func (co *Colleagues) certified(name string) []*org.Cert {

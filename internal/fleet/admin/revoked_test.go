@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -244,5 +245,36 @@ func TestARevokedAdminFoundsNothingByWayOfAHubThatIsCutOff(t *testing.T) {
 		wantRefused(t, early, "revoked before a hub had heard")
 		wantRefused(t, found(o, "laptop", late), "revoked before a hub had heard")
 		wantConnected(t, found(o, "pc", honest))
+	})
+}
+
+func TestARevocationAtEmptiedHubsVoidsNothingThatAColleagueBringsBack(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		sam, kim := adminOn(t, o, "sam"), adminOn(t, o, "kim")
+		o.Check(o.Admin.Close()) // The root key's home is off most of the time.
+		honest := must.Get(sam.Staff.Enrol("ann"))
+		for _, a := range []*admin.Admin{sam, kim} {
+			must.Get(a.Colleagues.Admins(t.Context()))
+		}
+		laptop := found(o, "laptop", honest)
+		wantConnected(t, laptop)
+		laptop.Stop()
+		o.Check(sam.Close())
+		o.Cut("kim", "hub1", "hub2", "hub3")
+		o.Pass(time.Minute)
+		emptyHubs(o)
+
+		o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+		if err := o.Admin.Colleagues.Revoke(t.Context(), "sam"); !errors.Is(err, admin.ErrUnclosed) {
+			t.Errorf("the first revocation says %v", err)
+		}
+		o.Heal()
+		o.Pass(time.Minute)
+		must.Get(kim.Operator.Refill(t.Context()))
+		o.Check(o.Admin.Colleagues.Revoke(t.Context(), "sam"))
+		o.Pass(5 * time.Second)
+		o.Start(laptop)
+		o.Pass(5 * time.Second)
+		wantConnected(t, laptop)
 	})
 }

@@ -208,7 +208,7 @@ type adminRevokeCmd struct {
 func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		err := a.Colleagues.Revoke(ctx, c.Name)
-		if err != nil && !errors.Is(err, admin.ErrUncopied) {
+		if err != nil && !errors.Is(err, admin.ErrUncopied) && !errors.Is(err, admin.ErrUnclosed) {
 			return err
 		}
 		if unheard := a.Operator.Announce(ctx); unheard != nil {

@@ -95,6 +95,18 @@ func (r *Register) ClosedAt(admin org.Key) (unix int64) {
 	return 0
 }
 
+// CertifiedAt returns when this register first held an admin's certificate, or 0.
+func (r *Register) CertifiedAt(admin org.Key) (unix int64) {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	for _, n := range r.notices {
+		if n.Kind == org.Certified && n.Admin.Key == admin {
+			return n.heard
+		}
+	}
+	return 0
+}
+
 // Closing returns the unsigned notices that uphold those of an admin's grants which count now.
 func (r *Register) Closing(admin org.Key, unix int64) (parts []org.Statement) {
 	r.mu.RLock()
