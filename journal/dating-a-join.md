@@ -17,7 +17,7 @@ An update's encoding is fixed, and a hub of 0.4.0 hangs up on a sixth field. But
 
 It is kept out of the digest, or an upgraded hub would never agree with one that is not. So two keepers can differ, and whoever decides asks all of them and takes the earliest. A time that is too late only makes a suspect.
 
-A hub dates the joins that an earlier release stored by when the circle's last record came. A device dates them by its first start.
+A hub dates the joins that an earlier release stored by when the circle's last record came. A device dates them by when its log was last written, and a newcomer [takes its sponsor's times](bugs/new-device-evicts-an-old-member.md).
 
 ## Wrong guesses
 
@@ -27,5 +27,5 @@ A hub dates the joins that an earlier release stored by when the circle's last r
 
 ## Cost
 
-An honest join that no witness had before the time of loss is evicted, after a warning. That takes a join with no hub in reach, or the loss of every hub's disk, or a circle with no hub whose evicting device is newer than the loss. The device joins again and keeps its files.
+An honest join that no witness had before the time of loss is evicted, after a warning. That takes a join with no hub in reach, or the loss of every hub's disk, or a circle with no hub whose evicting device was invited after the loss by one of 0.4.0. The device joins again and keeps its files.
 A hub keeps 48 bytes more for each join. While every keeper runs 0.4.0, a rescue and an admin still go by the join's date.

@@ -175,7 +175,7 @@ func (c *contacts) arrivals(log *circle.Log, now time.Time) circle.Arrivals {
 	return all
 }
 
-// include takes a hub's word on when some joins came, where that is earlier.
+// include takes another witness's word on when some joins came, where that is earlier.
 func (c *contacts) include(told circle.Arrivals) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -119,6 +119,9 @@ func (d *Device) open(m mode) error {
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
 	d.contacts.load(h.Disk)
+	if len(d.contacts.joins) == 0 { // An earlier release noted none.
+		d.contacts.include(h.storedArrivals(keys.Circle))
+	}
 	d.adopter.load(d, keys.Circle)
 	if keys.Sign == nil {
 		close(d.owner.keyDestroyed)

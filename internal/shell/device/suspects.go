@@ -3,6 +3,8 @@ package device
 import (
 	"cmp"
 	"context"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"lockbox/internal/rules/share"
 	"lockbox/internal/rules/standby"
 	"lockbox/internal/shell/hub/wire"
+	"lockbox/internal/storage/sidecar"
 )
 
 // suspects returns the keys other than this device's that go with one which was lost at some time, if that is given.
@@ -50,6 +53,33 @@ func (o *Owner) arrivals(ctx context.Context, log *circle.Log) circle.Arrivals {
 	}
 	for _, join := range log.Lineage(o.d.id) {
 		delete(all, join.ID)
+	}
+	return all
+}
+
+// inheritArrivals keeps a sponsor's word on when the circle's joins came.
+func (h *home) inheritArrivals(told circle.Arrivals) error {
+	var c contacts
+	c.load(h.Disk)
+	c.include(told)
+	return c.save(h.Disk, false)
+}
+
+// storedArrivals dates the joins in the home's log by when that was last written. It returns nil if that is not known.
+func (h *home) storedArrivals(id circle.ID) circle.Arrivals {
+	info, err := os.Stat(filepath.Join(h.Home, sidecar.LogName))
+	if err != nil {
+		return nil
+	}
+	log, err := sidecar.ReadLog(h.Disk, id)
+	if err != nil {
+		return nil
+	}
+	all := circle.Arrivals{}
+	for _, r := range log.Records() {
+		if r.Kind == circle.Join {
+			all[r.ID] = info.ModTime().Unix()
+		}
 	}
 	return all
 }

@@ -1,13 +1,17 @@
 package device
 
 import (
+	"errors"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/storage/sidecar"
 )
 
 // admitBackdated has a thief, who has a device and the phrase, admit a machine with both clocks a day behind.
@@ -56,6 +60,39 @@ func TestAnOwnerEvictsABackdatedJoin(t *testing.T) {
 				change := must.Get(desktop.Owner().EvictLost(desktop.ctx(), laptop.ID(), lost, desktop.phrase))
 				if log := desktop.Log(); len(plan.Suspects) != 1 || !change.PhraseKnown || log.Live(thiefs.ID()) || !log.Live(phone.ID()) {
 					t.Errorf("the plan has %v, and the eviction %v", plan.Suspects, change.Also)
+				}
+			})
+		})
+	}
+}
+
+func TestADeviceThatIsNewerThanTheLossSparesAnOldMember(t *testing.T) {
+	for name, upgraded := range map[string]bool{"it has joined since": false, "it has been upgraded since": true} {
+		t.Run(name, func(t *testing.T) {
+			onCampus(t, 2, func(c *campus) {
+				laptop, desktop := c.nodes[0], c.nodes[1]
+				phone := c.add().join(laptop, "phone", false)
+				time.Sleep(time.Minute)
+				lost := time.Now()
+				time.Sleep(time.Minute)
+				evictor, thiefs := desktop, (*node)(nil)
+				if upgraded {
+					laptop.down()
+					desktop.down()
+					home := desktop.cfg.Home
+					if err := errors.Join(os.Remove(filepath.Join(home, contactsFile)), os.Chtimes(filepath.Join(home, sidecar.LogName), lost, lost)); err != nil {
+						t.Fatal(err)
+					}
+				} else {
+					thiefs = c.admitBackdated(laptop)
+					evictor = c.add().join(desktop, "fresh", false).down()
+				}
+				c.drop(func(from, to netip.AddrPort, _ bool) bool { return c.isHub(from) || c.isHub(to) })
+				evictor.up()
+				time.Sleep(time.Minute)
+				change := must.Get(evictor.Owner().EvictLost(evictor.ctx(), laptop.ID(), lost, desktop.phrase))
+				if log := evictor.Log(); !log.Live(phone.ID()) || thiefs != nil && log.Live(thiefs.ID()) {
+					t.Errorf("it also evicts %v", change.Also)
 				}
 			})
 		})

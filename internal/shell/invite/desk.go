@@ -116,7 +116,7 @@ func (d *Desk) Serve(ctx context.Context, c *tls.Conn, peer circle.DeviceID) err
 	o := offer{Refusal: refusalOf(err)}
 	if err == nil {
 		w := d.Welcome()
-		o.Ruled, o.Adoption = w.Ruled, w.Adoption
+		o.Ruled, o.Adoption, o.Arrivals = w.Ruled, w.Adoption, w.Arrivals
 	}
 	if draft != nil {
 		if o.Draft = draft.Marshal(); d.Terms != nil {

@@ -74,7 +74,7 @@ func (n Newcomer) Join(ctx context.Context, code Code) (*circle.Log, Welcome, er
 	if self, _ := log.Device(circle.IDOf(n.Key)); !code.For(log.ID()) || self.State != circle.Member || !bytes.Equal(self.KEM, n.KEM) {
 		return nil, Welcome{}, errors.New("the inviting device sent a log that does not admit this one")
 	}
-	a.Welcome.Ruled, a.Welcome.Adoption = o.Ruled, o.Adoption
+	a.Welcome.Ruled, a.Welcome.Adoption, a.Welcome.Arrivals = o.Ruled, o.Adoption, o.Arrivals
 	return log, a.Welcome, nil
 }
 

@@ -55,6 +55,8 @@ type offer struct {
 	// StandbyDraft takes the place of both in a circle with a standby, beside which 0.3.1 could not sync.
 	// Refusal is then set, for that release alone.
 	StandbyDraft []byte
+	// Arrivals are the Welcome's.
+	Arrivals circle.Arrivals
 }
 
 // tooNew is a record of a later version. An earlier release refuses it, before it is admitted.
@@ -113,6 +115,8 @@ type Welcome struct {
 	// Adoption is the circle's choice of a personal hub, if it has made one. It goes at the end
 	// of the offer, where an earlier release ignores it.
 	Adoption []byte `cbor:"-"`
+	// Arrivals say when the sponsor first held each join, and go there too. Without them, all would look as young as the newcomer.
+	Arrivals circle.Arrivals `cbor:"-"`
 }
 
 // The reasons why a sponsor refuses.
