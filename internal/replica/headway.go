@@ -22,21 +22,36 @@ type headways struct {
 	coming            deposit.Tally
 }
 
-func (r *Replica) sending(waiting deposit.Backlog) progress.Reading {
+// sending is given the backlog, and its versions.
+func (r *Replica) sending(waiting deposit.Backlog, dots causal.Set) progress.Reading {
 	look := progress.Look{Now: r.cfg.Now(), Bytes: waiting.Bytes, Done: waiting.Done}
 	if r.peers.anyFlow() { // A peer asks for chunks, and does not say for which file.
 		look.Traffic = r.sent.Load()
 	}
 	p, listing := r.headways.sending.Read(look), &r.depot.listing
 	tooLarge, _ := errors.AsType[*TooLarge](r.depot.refusal)
-	switch left := p.Bytes - p.Done; {
+	unsent := r.unsentRests(dots)
+	switch left := max(0, p.Bytes-p.Done-unsent); {
 	case r.peers.anyFlow() || p.Bytes == 0, tooLarge != nil && !tooLarge.InParts: // Turns do not help the last.
-	case left == 0 && len(listing.Parts()) > 0: // The last parts wait to be collected.
+	case left == 0 && (len(listing.Parts()) > 0 || unsent > 0): // The last parts, or differences, wait to be collected.
 		p.Sittings = 1
 	case left > listing.Quota || left > 0 && errors.Is(r.depot.refusal, ErrDepotFull):
 		p.Sittings = progress.Sittings(left, listing.Used, listing.Quota)
 	}
 	return p
+}
+
+// unsentRests returns the size of those of some edits that the depot brings by their differences alone.
+func (r *Replica) unsentRests(among causal.Set) (bytes int64) {
+	s := r.depot.session
+	if s == nil {
+		return 0
+	}
+	rests := among.Intersect(s.stock.Differences).Intersect(s.deferred.Union(s.short.Content))
+	for v := range r.archive.tree.Each(causal.SetOf(rests.Take(step)...)) {
+		bytes += v.Content.Size
+	}
+	return bytes
 }
 
 // fetching is given the versions that peers are bringing. With only the depot in reach, it also counts what has yet to be deposited.

@@ -1,6 +1,9 @@
 package replica
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 func TestADraftThatRestsInTheDepotIsNotAtRisk(t *testing.T) {
 	d := newDeck(t, true)
@@ -28,6 +31,26 @@ func TestBothEndsCountTheSittingsThatALargeFileStillTakes(t *testing.T) {
 		}
 	}
 	desktop.wantFile("film", film)
+}
+
+func TestAnEditWhoseDifferenceHasGoneTakesOneSitting(t *testing.T) {
+	for name, quota := range map[string]int64{"larger than the depot": 512 << 10, "above the bound": smallDepot} {
+		t.Run(name, func(t *testing.T) {
+			w, laptop, desktop, edited := editApart(t)
+			w.depot.SetQuota(quota)
+			laptop.put("f", edited)
+			w.visit(laptop)
+			edited = slices.Concat(edited, random(100))
+			laptop.put("f", edited)
+			w.visit(laptop, func() {
+				if p := laptop.Status().Headway.Sending; p.Sittings != 1 {
+					t.Errorf("it is sending %+v", p)
+				}
+			})
+			w.visit(desktop)
+			desktop.wantFile("f", edited)
+		})
+	}
 }
 
 func TestAFileThatOnlyARemovedDeviceHadIsNotOnItsWay(t *testing.T) {

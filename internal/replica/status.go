@@ -161,9 +161,10 @@ func (r *Replica) status() Status {
 	arriving := r.arriving(thin.Minus(deposited))
 	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
-	s.Depot.Waiting = r.backlog(thin.Minus(deposited).Minus(arriving))
+	waiting := thin.Minus(deposited).Minus(arriving)
+	s.Depot.Waiting = r.backlog(waiting)
 	s.Depot.Differences = r.differencesAmong(thin.Minus(deposited))
-	s.Headway = Headway{r.sending(s.Depot.Waiting), r.fetching(incoming)}
+	s.Headway = Headway{r.sending(s.Depot.Waiting, waiting), r.fetching(incoming)}
 	s.Inventory = r.inventoryStatus()
 	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Minus(r.leaning()).Len()
