@@ -19,7 +19,8 @@ type table struct {
 	doubt   error    // why the header cannot be used
 
 	known   func(name string) bool
-	above   []numbered // the rows between the header and the last blank one before it
+	above   []numbered // the rows before the header that are not blank
+	gap     int        // the first line after the last blank one among them
 	peopled bool       // some row has had a person in the first column that is wanted
 	odd     numbered   // the last row, if it then had several cells and no person
 
@@ -35,6 +36,7 @@ type table struct {
 type numbered struct {
 	cells []string
 	line  int
+	loose bool // it has a stray quotation mark, so its cells may be in other columns
 }
 
 // openTable tries every separator, and takes the one that gives the earliest header.
@@ -46,7 +48,7 @@ func openTable(data []byte, columns []string) (first *table, err error) {
 		if first != nil {
 			last = min(last, first.line)
 		}
-		if err := t.findHeader(columns, last); err != nil && first == nil {
+		if err := t.findHeader(data, columns, last); err != nil && first == nil {
 			return nil, err
 		} else if t.header != nil && (first == nil || t.line < first.line) {
 			first = t
@@ -77,28 +79,33 @@ func headings(record, columns []string) []string {
 }
 
 // findHeader looks for the header in some first rows.
-func (t *table) findHeader(columns []string, rows int) error {
+func (t *table) findHeader(data []byte, columns []string, rows int) error {
 	for next := 0; rows > 0; rows-- {
+		start := t.InputOffset()
 		record, err := t.Read()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if errors.Is(err, errLongRow) {
 			return err
 		} else if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			next = bad.Line + 1
+			if bad.StartLine != next {
+				t.gap = bad.StartLine
+			}
+			t.noteLoose(data[start:t.InputOffset()], bad.StartLine)
+			next, rows = bad.Line+1, rows-(bad.Line-bad.StartLine)
 			continue
 		}
 		if t.line, _ = t.FieldPos(0); t.line != next {
-			t.above = nil
+			t.gap = t.line
 		}
 		if t.header = headings(record, columns); t.header == nil {
 			if !blank(record) {
-				t.above = append(t.above, numbered{slices.Clone(record), t.line})
+				t.above = append(t.above, numbered{cells: slices.Clone(record), line: t.line})
 				next = t.line + 1 + strings.Count(strings.Join(record, ""), "\n")
 			}
 			continue
 		}
-		if n := len(t.above); n > 0 && fillsTheSame(t.above[n-1].cells, t.header) {
+		if n := len(t.above); n > 0 && t.above[n-1].line >= t.gap && fillsTheSame(t.above[n-1].cells, t.header) {
 			t.doubt = fmt.Errorf("line %d has the headings %q, but may be a row under those in line %d: rename the heading there or, if that line is a title, remove it", t.line, columns, t.above[n-1].line)
 		}
 		for _, column := range columns {
@@ -110,6 +117,15 @@ func (t *table) findHeader(columns []string, rows int) error {
 		break
 	}
 	return nil
+}
+
+// noteLoose keeps some lines above the header that cannot be read as a row. They are split at each separator.
+func (t *table) noteLoose(raw []byte, line int) {
+	for text := range strings.Lines(strings.TrimLeft(string(raw), "\r\n")) {
+		cells := strings.Split(strings.ReplaceAll(text, `"`, ""), string(t.Comma))
+		t.above = append(t.above, numbered{cells: cells, line: line, loose: true})
+		line++
+	}
 }
 
 // fillsTheSame reports whether a row has text in every column that a header has, and those are several.

@@ -23,16 +23,21 @@ func (t *table) user(record []string) string {
 	return ""
 }
 
-// isUsers reports whether a row has a person, and no more, where the users are.
-func (t *table) isUsers(record []string) bool {
-	return plainAddress.MatchString(t.user(record)) || t.known(t.user(record))
+// isOnlyPerson reports whether a cell has a person, and no more.
+func (t *table) isOnlyPerson(cell string) bool {
+	return plainAddress.MatchString(clean(cell)) || t.known(clean(cell))
 }
 
-// followsRows fails if the lines directly above the header may be rows, as in a list that was sorted with
-// its headings. Call it after the last row: if none had a person, then nothing tells a row from a title.
+// isUsers reports whether a row has such a cell where the users are.
+func (t *table) isUsers(record []string) bool { return t.isOnlyPerson(t.user(record)) }
+
+// followsRows fails if the lines above the header may be rows, as in a list that was sorted with
+// its headings. Call it after the last row: if none had a person, then only a blank line tells a title from a row.
 func (t *table) followsRows() error {
 	for _, row := range t.above {
-		if user := t.user(row.cells); t.isUsers(row.cells) || !t.peopled && user != "" && user != "sep=" {
+		if t.isUsers(row.cells) || row.loose && slices.ContainsFunc(row.cells, t.isOnlyPerson) {
+			return fmt.Errorf("line %d may be a row, but is above the headings in line %d: move the headings to the top or, if it is a title, remove it", row.line, t.line)
+		} else if user := t.user(row.cells); !t.peopled && row.line >= t.gap && user != "" && user != "sep=" {
 			return fmt.Errorf("line %d may be a row, but is above the headings in line %d: move the headings to the top or, if it is a title, leave a blank line under it", row.line, t.line)
 		}
 	}
@@ -49,7 +54,7 @@ func (t *table) followsOtherHeadings(record []string, line int) error {
 	t.addressed = t.addressed || someAddress.MatchString(t.user(record))
 	if t.odd = (numbered{}); !slices.ContainsFunc(record, t.isPerson) {
 		if cells := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return clean(cell) == "" }); t.peopled && len(cells) > 1 {
-			t.odd = numbered{cells, line}
+			t.odd = numbered{cells: cells, line: line}
 		}
 		return nil
 	}

@@ -17,6 +17,13 @@ func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
 		"ann,\"two\nlines\"\nx,13\" pc\ny,\nuser,note\nzoe,\n":   "line 1 may be a row",
 		"ann\nstranger\nuser\nzoe\n":                             "line 1 may be a row",
 		"newcomer\nuser\nvisitor\n":                              "line 1 may be a row",
+		"ann\n\nuser\nzoe\n":                                     "line 1 may be a row",
+		"Leavers\na@x.example,left\n,\nuser,note\nzoe,\n":        "line 2 may be a row",
+		"ann,13\" pc\nuser,note,team\nzoe,\n":                    "line 1 may be a row",
+		"13\" pc;ann\n\nnote;user\n;zoe\n":                       "line 1 may be a row",
+		"\"a,x\nann,\"y\nuser,note,team\nzoe,\n":                 "line 2 may be a row",
+		"newcomer,13\" pc\nuser,note,team\nvisitor,\n":           "line 1 may be a row",
+		"The \"May\" leavers\nuser\nzoe\n":                       "[zoe]",
 		"Leavers\nuser\nzoe\n":                                   "[zoe]",
 		"Sent by hr@x.example\nuser\nz@x.example\n":              "[z@x.example]",
 		"Starters\n\nuser\nvisitor\n":                            "[visitor]",
@@ -53,4 +60,16 @@ func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
 			t.Errorf("%q: got %s and %v, want %s", list, got, err, want)
 		}
 	}
+}
+
+func FuzzAPersonAboveTheHeadingsIsNotPassedOver(f *testing.F) {
+	f.Add("left", uint8(1))
+	f.Add(`13" pc`, uint8(0))
+	f.Add(`"old" pc`, uint8(2))
+	f.Fuzz(func(t *testing.T, note string, blanks uint8) {
+		list := "ann@x.example," + note + strings.Repeat("\n", 1+int(blanks%3)) + "user,note\nzoe@x.example,\n"
+		if rows, err := Read(strings.NewReader(list), nobody, "user"); err == nil && !strings.Contains(strings.ToLower(note), "user") {
+			t.Fatalf("%q gives %v", list, rows)
+		}
+	})
 }
