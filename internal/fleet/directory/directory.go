@@ -28,6 +28,8 @@ type Options struct {
 	PerHour int
 	Log     *slog.Logger
 	Now     func() time.Time // the calendar, which can delay an offboarding but never hasten one
+	// Admitted returns an error while the server would refuse the directory's requests. The grace then stands still.
+	Admitted func() error
 }
 
 // A Directory is safe for concurrent use. One process at a time has a home's.

@@ -32,6 +32,7 @@ type company struct {
 	home    string
 	options directory.Options
 	skew    atomic.Int64 // of the server's calendar
+	shutOut atomic.Bool  // the directory has no token
 	stop    func()
 	ids     map[string]string
 }
@@ -40,7 +41,7 @@ func inCompany(t *testing.T, hubs int, users string, test func(*company)) {
 	hubtest.Run(t, hubs, func(t *testing.T, o *hubtest.Org) {
 		c := &company{Org: o, t: t, server: o.Admin, home: o.Home, ids: map[string]string{}}
 		now := func() time.Time { return time.Now().Add(time.Duration(c.skew.Load())) }
-		c.options = directory.Options{Grace: grace, PerHour: 2, Log: slog.New(slog.DiscardHandler), Now: now}
+		c.options = directory.Options{Grace: grace, PerHour: 2, Log: slog.New(slog.DiscardHandler), Now: now, Admitted: c.admitted}
 		c.start()
 		defer func() { c.stop() }()
 		for user := range strings.FieldsSeq(users) {
@@ -49,6 +50,13 @@ func inCompany(t *testing.T, hubs int, users string, test func(*company)) {
 		}
 		test(c)
 	})
+}
+
+func (c *company) admitted() error {
+	if c.shutOut.Load() {
+		return errors.New("no token")
+	}
+	return nil
 }
 
 func (c *company) start() {

@@ -41,16 +41,20 @@ func (d *Directory) carryOut(ctx context.Context, p plan, behind error) error {
 	if hindrance == nil && len(p.waiting) > 0 {
 		hindrance = d.staff.HearEnough(ctx)
 	}
+	shutOut := d.Admitted()
 	d.mu.Lock()
 	var err error
 	room := d.PerHour - len(d.watch.Recent)
 	if len(p.waiting)+len(d.watch.Recent) > 0 {
-		err = d.watch.confirm(hindrance)
+		err = d.watch.confirm(cmp.Or(hindrance, shutOut))
 	} else {
 		d.watch.sure = d.watch.Ran // Nobody's grace has been running.
 	}
 	d.mu.Unlock()
-	if err = cmp.Or(err, d.markDone(p.offboarded)); err != nil {
+	err = cmp.Or(err, d.markDone(p.offboarded))
+	if err != nil && hindrance == nil && shutOut != nil { // Reinstating needs no word from the directory.
+		return errors.Join(err, d.reinstate(ctx, p.reinstated))
+	} else if err != nil {
 		return err
 	}
 	var due []leaver

@@ -109,6 +109,19 @@ func TestTheGraceStandsStillWhileTheHubsAreOut(t *testing.T) {
 	})
 }
 
+func TestTheGraceStandsStillWhileTheDirectoryHasNoToken(t *testing.T) {
+	inCompany(t, 1, "ann", func(c *company) {
+		c.Check(c.remove("ann"))
+		c.shutOut.Store(true)
+		c.Pass(2 * grace)
+		c.shutOut.Store(false)
+		c.Pass(grace / 2)
+		c.expect("ann:waiting")
+		c.Pass(grace)
+		c.expect("ann:offboarded")
+	})
+}
+
 func TestNobodyIsOffboardedUntilEveryAdminHasRefilledAnEmptiedHub(t *testing.T) {
 	inCompany(t, 1, "ann bob", func(c *company) {
 		sam := c.colleague()

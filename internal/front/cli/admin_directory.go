@@ -2,7 +2,9 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +37,14 @@ type directoryFlags struct {
 	OffboardPerHour int   `default:"20" placeholder:"N" help:"The most people to offboard for the directory in an hour. Default: 20."`
 }
 
+func (s serving) admitsDirectory() error {
+	tokens, err := adminapi.TokensIn(s.home).List()
+	if err == nil && !slices.ContainsFunc(tokens, func(t adminapi.Token) bool { return t.Role == adminapi.SCIM && t.Revoked.IsZero() }) {
+		return errors.New("the directory has no token, so it could not take a suspension back: run `lockbox admin tokens add NAME --role scim`")
+	}
+	return err
+}
+
 // mountDirectory leaves the rest of the server running if the directory cannot be followed, and keeps trying.
 func (f *directoryFlags) mountDirectory(_ context.Context, s serving) error {
 	staff := s.admin.Staff
@@ -49,7 +59,7 @@ func (f *directoryFlags) mountDirectory(_ context.Context, s serving) error {
 		mu.Lock()
 		defer mu.Unlock()
 		if err = staff.MayOffboard(1); err == nil && d == nil {
-			d, err = directory.Open(s.home, staff, directory.Options{Grace: time.Duration(f.OffboardAfter), PerHour: f.OffboardPerHour, Log: s.log, Now: time.Now})
+			d, err = directory.Open(s.home, staff, directory.Options{Grace: time.Duration(f.OffboardAfter), PerHour: f.OffboardPerHour, Log: s.log, Now: time.Now, Admitted: s.admitsDirectory})
 		}
 		if err != nil {
 			return nil, fmt.Errorf("this server cannot follow a directory: %w", err)

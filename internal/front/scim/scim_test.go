@@ -23,7 +23,7 @@ type exchange struct {
 
 func converse(t *testing.T, exchanges ...exchange) {
 	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
-		d, err := directory.Open(o.Home, o.Admin.Staff, directory.Options{Grace: time.Hour, PerHour: 1, Log: slog.New(slog.DiscardHandler), Now: time.Now})
+		d, err := directory.Open(o.Home, o.Admin.Staff, directory.Options{Grace: time.Hour, PerHour: 1, Log: slog.New(slog.DiscardHandler), Now: time.Now, Admitted: func() error { return nil }})
 		o.Check(err)
 		stopped := make(chan struct{})
 		go func() { d.Run(t.Context()); close(stopped) }()
