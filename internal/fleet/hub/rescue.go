@@ -205,11 +205,10 @@ func (s *shares) release(ctx context.Context, r *room, su *suit, approval share.
 	} else if !r.placement().keeps(nil) {
 		return nil, errNotKeeper
 	}
-	held := slices.DeleteFunc(standbysOf(r.dossier().Log, su.owner), func(home share.Home) bool {
-		s.clearDoubt(ctx, home)
-		e, _ := s.get(home) // A failing disk counts as a lost piece.
-		return !servesRescue(e)
-	})
+	held, err := s.withPieces(ctx, standbysOf(r.dossier().Log, su.owner))
+	if err != nil {
+		return nil, s.failed(err)
+	}
 	given, current := &wire.Rescued{}, verdict == sure
 	if len(held) == 0 {
 		return nil, errNoStandbyPiece
@@ -243,6 +242,20 @@ func (s *shares) release(ctx context.Context, r *room, su *suit, approval share.
 	}
 	given.Records = r.dossier().Log.Since(nil)
 	return given, nil
+}
+
+// withPieces returns the standbys of which this hub has a piece to give.
+func (s *shares) withPieces(ctx context.Context, standbys []share.Home) (held []share.Home, _ error) {
+	for _, home := range standbys {
+		s.clearDoubt(ctx, home)
+		e, err := s.get(home)
+		if err != nil {
+			return nil, err
+		} else if servesRescue(e) {
+			held = append(held, home)
+		}
+	}
+	return held, nil
 }
 
 // formerPieces returns those of the standbys that no longer serve. Their keys admit nobody, and open the inventories that were kept for them.

@@ -8,9 +8,11 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/hub/vault"
@@ -441,6 +443,48 @@ func TestARescueWorksWithOneKeeperAway(t *testing.T) {
 			})
 		})
 	}
+}
+
+// An unreadable is a disk that, once armed, fails to read standbys' entries from the next write of one.
+type unreadable struct {
+	disk.FS
+	armed, failing atomic.Bool
+}
+
+func (u *unreadable) Rename(from, to string) error {
+	if strings.Contains(to, "standbys/") && u.armed.Swap(false) {
+		u.failing.Store(true)
+	}
+	return u.FS.Rename(from, to)
+}
+
+func (u *unreadable) Open(name string) (disk.File, error) {
+	if u.failing.Load() && strings.Contains(name, "standbys/") {
+		return nil, syscall.EIO
+	}
+	return u.FS.Open(name)
+}
+
+func TestARescueWaitsForAKeeperThatCannotReadItsPiece(t *testing.T) {
+	hubtest.Run(t, 1, func(t *testing.T, o *hubtest.Org) {
+		h := o.Hubs[0]
+		h.Stop()
+		bad := &unreadable{FS: h.Disk}
+		h.Disk = bad
+		h.Start()
+		o.Pass(time.Minute)
+		l := lose(t, o)
+		r := l.request()
+		r.Patience = time.Millisecond
+		m := l.ask(r)
+		bad.armed.Store(true)
+		o.Check(l.desk.approve(m))
+		o.Pass(time.Minute)
+		if !bad.failing.Swap(false) {
+			t.Fatal("the disk has not failed")
+		}
+		m.expectShare()
+	})
 }
 
 func TestARescueWorksWithASiteDown(t *testing.T) {
