@@ -47,7 +47,7 @@ func (t target) loss(since time.Time) standby.Loss {
 	if t.standbys != nil && t.standbys.of[t.Log.ID()] != nil {
 		loss.Lodged = map[circle.DeviceID]time.Time{}
 		for _, held := range t.standbys.of[t.Log.ID()].Held {
-			if len(held.Holders) > 0 {
+			if held.MayBeHeld(t.standbys.list) {
 				loss.Lodged[held.Home.Device] = held.Lodged.Time()
 			}
 		}

@@ -3,11 +3,14 @@ package admin_test
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"lockbox/internal/base/disk"
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/rules/org"
@@ -85,6 +88,28 @@ func TestAJoinCountsFromWhenAHubFirstHeldIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnEarlierStandbyIsNoSuspectWhileItsHoldersAreAway(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		_, err := admin.SplitPartial(o.Admin.Operator.SetRescuing(t.Context(), true, 1<<30))
+		o.Check(err)
+		laptop, _, _ := datedCircle(o)
+		must.Get(laptop.MakeStandby(t.Context(), o.Host("laptop")))
+		o.Pass(time.Minute)
+		lost := time.Now()
+		o.Pass(time.Minute)
+		for _, h := range o.Hubs {
+			h.Stop()
+		}
+		o.Check(os.RemoveAll(filepath.Join(string(o.Hubs[0].Disk.(disk.Dir)), "standbys")))
+		o.Hubs[0].Start()
+		o.Pass(time.Minute)
+		p := must.Get(o.Admin.Evictor.Identify(t.Context(), admin.Clue{User: "ann", Device: "laptop", Since: lost}))
+		if len(p.Suspects) > 0 {
+			t.Errorf("the suspects are %v", p.Suspects)
+		}
+	})
 }
 
 func TestAnApprovalTakesWhatTheThiefHasAdmittedSinceTheRequest(t *testing.T) {

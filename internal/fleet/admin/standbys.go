@@ -53,6 +53,7 @@ type Rescue struct {
 // standbys is what the hubs have told of some circles' standbys.
 type standbys struct {
 	of      map[circle.ID]*wire.Standbys
+	list    *org.HubList
 	silent  []org.Hub
 	partial *Partial // which names them
 }
@@ -75,7 +76,7 @@ func listStandbys(circles []circle.ID) func(context.Context, *wire.Caller) (*wir
 }
 
 func standbysIn(list *org.HubList, replies []reply[wire.Standbys]) *standbys {
-	s := &standbys{of: map[circle.ID]*wire.Standbys{}, partial: absent(list, replies)}
+	s := &standbys{of: map[circle.ID]*wire.Standbys{}, list: list, partial: absent(list, replies)}
 	for _, r := range replies {
 		for i, held := range r.value.Held {
 			id := held.Home.Circle

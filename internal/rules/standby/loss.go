@@ -19,8 +19,8 @@ const Unproven = "A join counts from when it was first heard of, since a thief c
 type Loss struct {
 	// Since has the time at which each was lost.
 	Since map[circle.DeviceID]time.Time
-	// Lodged has the standbys whose pieces the keepers hold, each with the time at which they got them,
-	// or zero if they have forgotten that. It is nil if the keepers have not been heard.
+	// Lodged has the standbys whose pieces the keepers may hold, each with the time at which they got them,
+	// or zero if none in reach can say. It is nil if the keepers have not been heard.
 	Lodged map[circle.DeviceID]time.Time
 	// Arrivals are the word of the hubs, and of the device that asks. Only hubs of 0.4.0 and earlier give none for a join.
 	Arrivals circle.Arrivals

@@ -104,9 +104,9 @@ func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time
 	}
 	p.Effects = effects(remaining, o.d.latch.NeedsHub(), len(s.Log.Serving()) > 0)
 	p.warn(o.d.id, risk, o.d.home.Now())
-	word, _ := o.d.keepersWord()
+	word, list := o.d.keepersWord()
 	for _, d := range s.Log.Standbys() {
-		if made := cmp.Or(lodged(s.Log, word)[d.ID], s.Log.Joined(d.ID)); d.Sponsor == target && target != o.d.id && !goes(d) {
+		if made := cmp.Or(lodged(s.Log, word, list)[d.ID], s.Log.Joined(d.ID)); d.Sponsor == target && target != o.d.id && !goes(d) {
 			p.add("%s made the standby on %s. If it was lost by then, a thief has your phrase: run `lockbox phrase` next.", risk.Name, text.Time(made.Local()))
 		}
 	}

@@ -65,8 +65,8 @@ var obstacles = map[standby.Obstacle]string{
 	standby.TooFewPieces:  "too few of the hubs in reach hold a piece of the standby's share. If that lasts" + makeAStandby,
 }
 
-// lodged is standby.Loss.Lodged. It has a standby of which any keeper in reach has a piece.
-func lodged(log *circle.Log, word *wire.Standbys) map[circle.DeviceID]time.Time {
+// lodged is standby.Loss.Lodged. It lacks a standby only if the keepers have said that they do.
+func lodged(log *circle.Log, word *wire.Standbys, list *org.HubList) map[circle.DeviceID]time.Time {
 	if word == nil {
 		return nil
 	}
@@ -74,7 +74,7 @@ func lodged(log *circle.Log, word *wire.Standbys) map[circle.DeviceID]time.Time 
 	for _, s := range log.Standbys() {
 		// A word from before the standby's join says nothing of it.
 		told := slices.ContainsFunc(word.Held, func(h wire.Standby) bool { return h.Home.Device == s.ID })
-		if held := word.Of(share.HomeOf(log.ID(), s.ID)); !told || len(held.Holders) > 0 {
+		if held := word.Of(share.HomeOf(log.ID(), s.ID)); !told || held.MayBeHeld(list) {
 			dates[s.ID] = held.Lodged.Time()
 		}
 	}

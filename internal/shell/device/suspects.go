@@ -21,8 +21,8 @@ func (o *Owner) suspects(ctx context.Context, log *circle.Log, lost circle.Devic
 	if since.IsZero() {
 		return nil, false
 	}
-	word, _ := o.d.keepersWord()
-	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word), Arrivals: o.arrivals(ctx, log)}
+	word, list := o.d.keepersWord()
+	loss := standby.Loss{Since: map[circle.DeviceID]time.Time{lost: since}, Lodged: lodged(log, word, list), Arrivals: o.arrivals(ctx, log)}
 	for _, held := range cmp.Or(word, &wire.Standbys{}).Held {
 		for _, rescue := range held.Rescues {
 			if approval, _, err := share.OpenApproval(rescue.Approval); err == nil {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/link"
@@ -175,6 +176,11 @@ func (m *Standbys) Include(other *Standbys) {
 		}
 		m.Held[at[s.Home]].include(s)
 	}
+}
+
+// MayBeHeld reports whether some keeper has a piece, or enough for a rescue have yet to say that they have nothing.
+func (s *Standby) MayBeHeld(list *org.HubList) bool {
+	return len(s.Holders) > 0 || len(keepers.First(list.Hubs))-len(s.Lacking) >= share.Needed(list)
 }
 
 func (s *Standby) include(other Standby) {
