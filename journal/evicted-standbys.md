@@ -32,7 +32,7 @@ A wrong guess: that the depot would have to list inventories in a circle with no
 A revival is a standby's join with an admin's signature alone. As a join, everything that reads logs already understands it. It is a new shape of record, which 0.4.0 refuses. That is bearable only because the circle has no member left to be cut off. [Earlier admins and keepers were overlooked](bugs/an-earlier-release-acts-on-part-of-a-revived-circle.md).
 
 `restore-shares` is run as routine, so it must not let a thief's own standby back: he may have kept its keys. It takes the oldest of the present phrase. An admin's eviction with no device left, which warns and needs `--forgo`, is final.
-One that may have gone as a suspect was at first final too, and [that let one helpdesk key destroy the files](bugs/a-helpdesk-ends-a-rescue-by-the-order-of-evictions.md). It now waits for `--revive USER`.
+One that may have gone as a suspect was at first final too, and [that let one helpdesk key destroy the files](bugs/a-helpdesk-ends-a-rescue-by-the-order-of-evictions.md). It now waits for `--revive USER`, as does [one for which a machine has been approved](bugs/a-revival-makes-an-old-approval-good-again.md).
 
 ## What is left
 

@@ -78,9 +78,11 @@ func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log, vou
 	}
 	kept := func(id circle.DeviceID) bool { return held.Of(share.HomeOf(log.ID(), id)).Ticket != nil }
 	id, ok := standby.ToRevive(log, vouched, kept)
+	// The eviction may have been meant to stop an approved machine, whose approval would hold again, and which may have kept the keys.
+	used := slices.ContainsFunc(held.Held, func(s wire.Standby) bool { return s.Ticket != nil && len(s.Rescues) > 0 })
 	if _, possible := standby.ToRevive(log, true, kept); !possible {
 		return false, nil
-	} else if !ok {
+	} else if !ok || used && !vouched {
 		return false, errDoubtedStandby
 	} else if unready != nil {
 		return false, unready

@@ -46,15 +46,15 @@ func (c *adminReleaseCmd) Run(ctx context.Context, e *env) error {
 
 type adminRestoreSharesCmd struct {
 	Without []string `placeholder:"ADMIN" sep:"none" help:"Do not wait for this admin to run 'admin refill'. A device that only they know to be evicted can then unlock."`
-	Revive  []string `placeholder:"USER" sep:"none" help:"Bring this user's evicted standby back even if it may be a thief's. Ask them first."`
+	Revive  []string `placeholder:"USER" sep:"none" help:"Bring this user's evicted standby back even if that may let a thief in. Ask them first."`
 }
 
 func (c *adminRestoreSharesCmd) Run(ctx context.Context, e *env) error {
 	return e.asAdmin(func(a *admin.Admin) error {
 		users, unrevived := a.Locking.ReviveStandbys(ctx, c.Revive...)
 		for _, user := range users.Doubted {
-			e.notef("%s has no device left, and their standby is NOT back: it was evicted while they had one, perhaps as a thief's. "+
-				"To bring back their oldest all the same, run this again with --revive and their name.", user)
+			e.notef("%s has no device left, and their standby is NOT back: it may have been evicted to keep a thief out. "+
+				"To bring back their oldest all the same, run this again with --revive and their name. A machine that was approved in the last day can then join.", user)
 		}
 		for _, user := range users.Back {
 			e.notef("%s has no device left, and their standby had been evicted. It is back, so their owner phrase and an approval rescue their files.", user)

@@ -92,3 +92,14 @@ func TestAnEarlierReleaseIsNotLetActOnPartOfARevivedCircle(t *testing.T) {
 	c.refuses(old.Try(nil, "admin", "offboard", "ada", "--yes"), 1, "upgrade Lockbox")
 	old.Run("admin", "offboard", "bob", "--yes")
 }
+
+func TestARoutineRunUndoesNoEvictionThatStoppedAnApprovedMachine(t *testing.T) {
+	c := newCompany(t, 3, "laptop")
+	c.devices[0].Kill()
+	c.desk.Run("admin", "evict", "ada", "laptop", "--yes")
+	other := c.machine("other")
+	c.refuses(c.try(other, c.approve, "--before", "nosuch=now"), 2, "nothing has changed")
+	c.desk.Run("admin", "evict", "ada", "--standby", "--forgo", "--yes")
+	c.says(c.Admin.Try(nil, "admin", "restore-shares", "--without", "desk").Stderr, "NOT back")
+	c.refuses(c.try(other, unasked, "--before", "laptop=now"), 1, "no standby")
+}
