@@ -92,3 +92,11 @@ At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first
 |---|---|---|---|
 | `safe-on-a-difference-whose-base-is-gone` | Its set-up needs an edit of a file larger than the quota to be called deposited. That is now [never so](whole-deposits.md). | `TestADifferenceIsDepositedOnlyWithItsRest`: the same story, which wants the edit not deposited at any turn, and whole once the quota has grown | yes |
 | `tagging-photos-deposits-them-again` | That 15 tagged photos of 3 MB are called deposited for under 9 MB. The depot must now have all of their bytes. | `TestASaveByRenamingDepositsItsChangedChunks`, which wants only the difference above the bound, and `TestASaveByRenamingSendsItsRestOnce`, which wants the file once below it | yes |
+
+## With rescues that outlast a standby
+
+| Retired | What it expected, and why that is now wrong | Replaced by | Read |
+|---|---|---|---|
+| `TestWhatFollowsALostVersionWaitsAgain` | That an overwrite which follows a lost save is held back. [Only deletions are](rescue-and-checkpoints.md#the-rules). | `TestAKeptSaveThatFollowsALostOneStays`, which wants the overwritten version in history on both devices | yes |
+| `TestAnEvictedStandbysTicketOutlastsItsPiecesByThirtyDays` | That pieces go at the eviction. [That stranded files](evicted-standbys.md). | `TestAnEvictedStandbysPiecesAndTicketOutlastItByThirtyDays` | yes |
+| The set-up of `TestACautiousTimeDoesNotCostALoneUserTheirFiles` | That the rescue refuses even where an earlier standby opens the files | The same test with no earlier standby, and `TestWhatARescueLeavesOutlastsTheThiefsStandbyAndPhrase` | yes |
