@@ -1,5 +1,4 @@
 """In a full depot, a device's copies for another displace one that it has yet to collect. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

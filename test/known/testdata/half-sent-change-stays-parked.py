@@ -1,5 +1,4 @@
 """A lost device's half-sent change to a unit stays parked while the members only take turns. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

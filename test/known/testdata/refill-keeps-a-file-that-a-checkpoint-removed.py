@@ -1,5 +1,4 @@
 """A refill brings back a file whose deletion only a checkpoint tells of. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

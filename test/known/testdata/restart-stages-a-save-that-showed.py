@@ -1,5 +1,4 @@
 """A restart in the middle of a checkpoint hides synced saves that had shown, until the rest has come. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

@@ -1,5 +1,4 @@
 """In a full depot, a spare changes which copy gives way, and a file comes late. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

@@ -1,5 +1,4 @@
 """An undo's list names a conflict copy that then has another name. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 

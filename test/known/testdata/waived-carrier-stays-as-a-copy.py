@@ -1,5 +1,4 @@
 """A version that was brought back, waived and then found stays as a conflict copy, which only a new device strikes. Any change may shift the schedule."""
-# Needs luck.
 
 from replay import replay
 
