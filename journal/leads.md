@@ -8,18 +8,12 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 - The simulator has no units, so rule 12 has only unit tests and the model.
 - The `unsent` notice does not count a rewrite that is still open.
 - On busy links, the p90 of a refill's small saves rose from 1.0 to 1.3 s with the changes for them, and which one did it is not known.
-- A rescued machine takes each rescued file for one with a single copy, and deposits it again, which can fill a small depot. Its `rescue.fetching` stays above 0 while one hub is down. After a rescue into an evicted home, `status` once counted more unsynced files than it had.
-- A machine that was rescued after an earlier rescue had lost a file once failed a `sync` for that file, seconds after another had passed (seed 8364).
-- The child that holds a locking device's old memory exits after 10 s. On a machine so busy that the new image has not zeroed it by then, that memory is freed as it is. `TestTheOldImageIsZeroed` failed so once, at a load of 300 on 32 cores. A longer wait would keep the home locked for as long after a kill, so the child should end with its parent instead.
-- A rescue does not move on from a keeper that was put back to 0.3.1. Its count of listed files once varied while unkept saves arrived. Why an envelope was unreadable in seed 9200008466 of `mishap-three` is not traced.
+- A rescue's count of listed files once varied while unkept saves arrived. Why an envelope was unreadable in seed 9200008466 of `mishap-three` is not traced.
 - A flood of small saves that is passed on over QUIC to a device with a download limit may delay its receipts, as it did over TCP.
-- `admin devices --outdated` does not list a member of 0.3.1 in a circle with a standby.
-- Under a full depot, a device that had heard of a concurrent save, and could not get it, once gave that save's base, which was older than what it had shown (seed 8310 of the outside check). No edit was lost, and four replays did not repeat it. `stepsBack` does not look at the other side of the conflict.
 - Once, `verify` on a device from a backup called damaged a file that an evicted device had never finished sending (seed 8009). It is not traced.
 - The share that `status` gives of a file which has grown while it crosses in parts is too low.
 - Hubs with standbys have had no load test, nor a start with many inventories. A small run took 23% more CPU with them. A hub sends `Standbys` again though nothing has changed.
 - A save after an import takes about 48 ms or over 130, with or without a standby. A farther depot may be chosen.
-- Any signal, even a stop, makes a call that waits on the mount fail with `EINTR`. `cd` and `test -e` take that for a missing file.
 - NetworkManager's script has run only from the .deb, on a wired link. On WinFsp, by reading, opening an absent database or waiting to catch up can still stall the drive.
 - Ignore rules add about 30% to the mount's work for a new file. At 200,000 files the page of deleted files, a search and any `pin` each take over a second.
 - Snapshots are about 40% of devices' syncs in a fleet. Relayed streams never resume TLS. The lab's hubs collect garbage less often than real ones.
@@ -27,35 +21,28 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 ## Left open by the depot at real sizes
 
-A possible loss, by reading: while two keepers lag, the limits of history or of a cache can free an edit's base if it is in a unit, or if the member's report of it has not come. [The case of a full disk](bugs/base-freed-while-keepers-lag.md) was real, and is fixed.
-Closing the rest takes a keeper's word that the others have a deletion, which no frame gives. That would also let a full disk free a deleted file at once again.
-
 Seen, and in 0.3.1 too:
 
 - After a kill during the `put` of a tree, editing the local files and putting them again makes a conflict copy of each that the first had saved.
 - `put` of a `cp -a` of a local copy brings back files that another device has deleted or moved.
-- `tar --remove-files` deletes its first files before the archive is saved, so those deletions can arrive while the archive has one copy.
 - A save as vim and emacs make it, and a log's rotation, deposit the old bytes and the new ones whole. With a small quota the other device lists only the backup until all has crossed.
 
 Seen:
 
 - A deletion that follows a file that does not fit is not applied, and `sync` names only the large file.
 - A metered `sync` says that the depot cannot supply changes that only wait to be read.
-- A home that is restored from before an undo forgets it, so `recover` applies the thief's later changes until it is run again.
 - `sync --wait deposited` waits out its timeout for a file that is in parts, and takes 22 s when a member has just frozen.
-- Parts from an evicted author stay on the collector's disk after `recover --discard`. For some seconds after a start, `--at-risk` calls the depot unreachable.
+- For some seconds after a start, `--at-risk` calls the depot unreachable.
 - In `two-shores`, 0.9 points of saves are not there, and the p99 of a deposit is 3.4 s. Neither is traced. QUIC has no test beside a web proxy, and has not run on Windows.
 - A file of up to 1 MiB is never a draft, so its saves fill a quota of a few MB.
 
 By reading:
 
 - The listed rooms do not show the book's bound of about 110,000 parcels. A thief that sends no marks can fill the room for parts. Only its depositor merges a parcel.
-- A removal does not discard what a trunk has queued for another keeper. Neither the simulator nor the model has offers, a keeper that lists no marks, or the loan of shared room.
+- Neither the simulator nor the model has offers, a keeper that lists no marks, or the loan of shared room.
 - No base is due for an edit that builds on a replaced difference, so a third device needs one more turn. A restart just after a quota has grown leaves a file in parts.
-- A user's quota of zero with the last possible date cannot be raised again, even once its admin is revoked.
 - A file with one copy goes in no parts while the header of another device's save over it is here. If that device stays away, a third gets neither by turns.
 - On a third of a core, `TestSmokeWithRaces` had not settled after its minute, and its audit then reported lost writes. That is put down to the unfinished run, and not proved. On half a core, logs differed for over a minute in `TestAllDormantDevicesReturnAtOnce`.
-- The excuse `passedASlowSave` is wider than its rule.
 - A waking and each new flow mark the index as changed. Its snapshots are 18% of a mass return's CPU.
 - A hub's TLS takes a key of small order, for which anyone can sign. So a zero key must never stand for nobody. One such comparison was read, and is safe.
 
@@ -63,14 +50,11 @@ By reading:
 
 - Each sign-on adds a file to the register, which each round lists and each command reads. At 20,000 a sign-on costs 0.4 s of CPU, and at 120,000 it would cost over 2 s. Gathering the files needs a time of arrival for each notice.
 - The wait at a waking has not been timed in `rough-day`, nor the second fsync of a draft.
-- By reading, two evictions through the API that settle each other's names then go on separately. If one is held or refused, the other still evicts by name.
-- By reading, `restore --at` removes a file that was moved out of a refused unit over another file. The cost of an open undo's pass at each start is not measured.
+- The cost of an open undo's pass at each start is not measured.
 - A refill that is cut off half sent can stop other devices from refilling, so a unit in it is empty until its author is back. That was seen once, in a test.
 - By reading, a unit's state whose sum has been forgotten is not compared with its last seal before it is copied. A purge after a rebuild frees a deleted file that an absent cache may have renamed.
 - The stand-in's search for groups is not cut into steps.
-- By reading, a last contact can be dated up to 8.5 s late, which `admin locks` takes for running.
 - The runs across machines in `docs/performance.md` may have had no UDP.
-- The lab can stop a dormant device before it has a crashed member's deposits, and then [fails its check](where-the-time-goes.md#one-check-failed).
 
 ## Left open by the fixes to 0.3.0
 
@@ -164,7 +148,6 @@ Stalls and nuisances:
 
 - [A unit's conflict by way of the depot](real-programs.md#what-is-left) can go unlisted while the other side's author is off. That entry has the other leads from real programs.
 - [The whole fleet](three-regions.md#the-answers), on overloaded machines: three rewraps took over ten minutes, 2,586 saves were never called deposited, and a hub reached its limit of open files.
-- For the first 4.5 s that [a keeper is cut off](depot-keepers.md#doing-without-a-keeper), no listing says that it is short.
 - Overwriting, after a restart, a file that was last read before it gives a needless conflict copy.
 
 ## Sign-on and the directory
@@ -172,7 +155,6 @@ Stalls and nuisances:
 [The journal](names-and-people.md) has the fixes.
 
 - By reading, one account that signs on under two names at two servers in the same instant also gets two circles.
-- A restored home cannot suspend people who were provisioned after its backup. It [refuses their deletion](bugs/restored-directory-takes-a-deletion-for-done.md), but a directory that looks them up first gets a 404, and may leave it at that.
 - A directory that gives a newcomer a leaver's `externalId`, or reuses their record without one, reinstates the leaver. Someone renamed before the directory was connected is not suspended under the old name.
 - Every comparison of registers sends all ids, and a directory that sends one change at a time adds a notice for each. The 120,000 deactivations and the rollout have not been run again.
 - After all hubs are emptied, sign-on waits for each token with the role `admin`. Only its server refills for it, and `admin refill` in that home does not.
