@@ -11,7 +11,9 @@ The whole fleet failed five checks on 0.4.0, and no violation was a wrong answer
 | A save never syncs | Nobody watched a save once its author was killed. | It counts from when it showed on another device. |
 
 **Why this is no looser.** A later end to an eviction excuses more, so a new rule fails any that takes over a minute while the admin reaches the hubs. That alone would have failed the run for the right reason.
-A recovery that a depot answered is judged as before, whatever it said. One that none answered stays an error, and is a loss unless a disk still has the work. The search goes by author and recipient, since a hub cannot say which write a parcel has.
+A recovery that a depot answered is judged as before, whatever it said. One that none answered still fails `kept`, and the search only gives it its right name. It goes by author and recipient, since a hub cannot say which write a parcel has.
+
+A second reader found the first version looser in two ways. It excused an unanswered recovery, so one parcel covered all of its author's lost deposits. And any one hub that was down excused a slow eviction. Both are closed.
 
 A second new rule fails a device that waits a minute for any log. Two such devices had equal logs, and so passed, or failed by chance when one got the real log first.
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -105,10 +106,27 @@ func (j *judge) logless() map[string]bool {
 // slowEvictions bounds how long an eviction is under way. The other rules hold hubs to it only from its end.
 func (j *judge) slowEvictions() {
 	for _, m := range j.Memberships {
-		if m.By == trace.Admin && m.Kind == trace.Evict && m.End > m.Start+agreeWithin && j.metHubs(trace.Admin, m.Start, agreeWithin) < m.End {
+		if m.By == trace.Admin && m.Kind == trace.Evict && m.End > m.Start+agreeWithin && !j.mayLackKeepers(m) {
 			j.fail(slowEviction, m.Round, "that of %s was due at %v, and accepted at %v", m.Node, m.Start, m.End)
 		}
 	}
+}
+
+// mayLackKeepers reports whether the admin may not have had a minute with two of a circle's keepers, which are in
+// different sites if there are three, before an eviction ended.
+func (j *judge) mayLackKeepers(m trace.Membership) bool {
+	sites := len(slices.Compact(slices.Sorted(maps.Values(j.Sites))))
+	away := map[string]bool{}
+	for _, hub := range j.Hubs {
+		switch {
+		case j.met(trace.Admin, hub, m.Start, agreeWithin) < m.End:
+		case sites >= 3:
+			away[j.Sites[hub]] = true
+		default:
+			away[hub] = true
+		}
+	}
+	return len(away) >= 2 || len(away) > 0 && len(j.Hubs) <= 2
 }
 
 // calm reports whether two members had a minute together, up to time t, with no

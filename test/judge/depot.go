@@ -78,10 +78,16 @@ func (j *judge) inDepot(c *trace.Change, until time.Duration) bool {
 	removal := j.removal(c.Node, c.Start)
 	return slices.ContainsFunc(others, func(node string) bool {
 		asked := func(r trace.Recovery) bool {
-			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= until && !r.StillHeld
+			return r.Node == node && r.Of == c.Node && c.End < r.Before && r.Start > c.DepositedAt && r.End <= until
 		}
 		return j.counted(c.Node, node, c.Start) && (removal == nil || removal.Start > until || slices.ContainsFunc(j.Recoveries, asked))
 	})
+}
+
+// neverAnswered reports whether no depot answered any recovery of a change's author, though one still has its work.
+func (j *judge) neverAnswered(c *trace.Change) bool {
+	of := slices.DeleteFunc(slices.Clone(j.Recoveries), func(r trace.Recovery) bool { return r.Of != c.Node })
+	return len(of) > 0 && !slices.ContainsFunc(of, func(r trace.Recovery) bool { return !r.StillHeld })
 }
 
 // counted reports whether a node had said by time t that another was a member. It then makes slips for it.

@@ -58,6 +58,7 @@ func handsOut(at time.Duration) doctor {
 
 var depotFaults = []fault{
 	{"a lost laptop's last work cannot be recovered", depositLost, unrecovered},
+	{"no depot answered, and one still has it", notRecovered, all(unrecovered, func(t *trace.Trace) { t.Recoveries[0].StillHeld = true })},
 	{"a deposit goes with its author's disk", depositLost, authorEmptied},
 	{"and with one hub's, a minute after it was made", depositLost, all(authorEmptied, emptied(2160, "hub1"))},
 	{"or with one site's", depositLost, all(authorEmptied, inTwoSites, emptied(2160, "hub1"), emptied(2160, "hub2"))},
@@ -80,7 +81,6 @@ var depotFaults = []fault{
 var depotExcuses = []excuse{
 	{"it was recovered", depositLost, unrecovered, ends(note, left, right, secret, draft)},
 	{"nobody asked for it", depositLost, unrecovered, recovers(1700, "a", 1400)},
-	{"no depot answered, and one still has it", depositLost, unrecovered, func(t *trace.Trace) { t.Recoveries[0].StillHeld = true }},
 	{"it was never called deposited", depositLost, unrecovered, last(func(c *trace.Change) { c.DepositedAt = 0 })},
 	{"its depot was emptied at once", depositLost, unrecovered, emptied(1493, "hub1")},
 	{"its depot had been cut off", depositLost, all(unrecovered, emptied(1600, "hub1")), cut(1400, 1650, "hub1", "hub2")},

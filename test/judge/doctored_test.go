@@ -145,6 +145,7 @@ var faults = slices.Concat(sceneFaults, depotFaults, roomFaults, rescueFaults, [
 	{"a member hears after 70 s", slowAgreement, hearsAt(1570)},
 	{"a member has no log for 70 s", noLog, blankUntil(2170)},
 	{"an eviction is accepted after 70 s", slowEviction, acceptedAfter(70)},
+	{"so it is with one of three hubs down", slowEviction, all(inTwoSites, acceptedAfter(70), paused(1600, 1900, "hub3"))},
 	{"two logs", logsDiffer, says(func(r *trace.Answers) { r.Records = []string{"fork"} })},
 	{"two digests", logsDiffer, shows(func(v *trace.View) { v.Log = "other" })},
 	{"the evicted stays", wrongMembers, shows(func(v *trace.View) { v.Members["c"] = "c" })},

@@ -32,6 +32,8 @@ func (j *judge) kept(a *trace.Audit) {
 		case !writes(c) || c.Round > a.Round || !lost(c.New):
 		case j.owed(c, a.End):
 			j.fail(writeLost, a.Round, "%s", describe(c))
+		case j.inDepot(c, a.End) && j.neverAnswered(c):
+			j.fail(notRecovered, a.Round, "%s, called deposited at %v", describe(c), c.DepositedAt)
 		case j.inDepot(c, a.End):
 			j.fail(depositLost, a.Round, "%s, called deposited at %v", describe(c), c.DepositedAt)
 		}

@@ -29,6 +29,7 @@ func rule(check, name string) Rule {
 var (
 	writeLost    = rule(Kept, "a write is lost")
 	depositLost  = rule(Kept, "a deposited write is lost")
+	notRecovered = rule(Kept, "a deposit waits in a depot that no recovery reached")
 	markLost     = rule(Kept, "an edit of an unread file is lost")
 	auditedLost  = rule(Kept, "what every member had is lost")
 	shownLost    = rule(Kept, "what a survivor had shown is lost")
