@@ -10,6 +10,7 @@ import (
 	"lockbox/internal/replica/fence"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/folder"
 )
 
@@ -159,7 +160,11 @@ func (r *Replica) awaitRepairs(ctx context.Context, found *causal.Set, ask bool)
 
 // unheldFiles returns the listed files whose content no member, and no depot, is known to have.
 // A pending save is left to its author if that is in reach, which is about to report it or give it up.
+// A device that has lost the members' reports with its index cannot say, until it has one again.
 func (r *Replica) unheldFiles() causal.Set {
+	if peers := r.book.Peers; len(peers) > 0 && !slices.ContainsFunc(peers, func(p *copies.Report) bool { return len(p.Headers) > 0 }) {
+		return nil
+	}
 	a, inReach := &r.archive, r.peers.inReach()
 	none, _ := r.book.Count(a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()))
 	none = none.Minus(r.depot.offered()).Minus(r.leaning())

@@ -10,6 +10,8 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 A sweep of 100,000 seeds from 8200000000, with 10,000 of each of the three scenes, had 18 failures. It ran in batches on the builds from fc026256 to 51777c59.
 The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on were also tried there.
 
+Three open ones repeat only up to fb07d6dc, since later changes have shifted their schedules, and not because they were mended: 8600004891, 9400003517 of `tight-three`, and 9200000913 of `stocked`. They have no script.
+
 | Seed | Fails with | Outcome |
 |---|---|---|
 | 8200049369, `half-told-hard` | An undo does not list a file that goes | **Open.** Striking half-sent files frees the suspect's own deletion of a file that it had made. Only another's chmod goes with it. The list is wrong, so the check stays as it is. |
