@@ -1,7 +1,43 @@
 # Leads that nobody has followed
 
-The first sections have what the fixes to 0.3.1 and 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
+The first sections have what the fixes to 0.4.0, 0.3.1 and 0.3.0, format 4's changes, the depot, sites and sign-on leave open. The rest is what the testers of January 2027 suspected or had no time for, by topic.
 Those have no scripts, and were written before format 4. Leads about mechanisms that it deleted are gone, and so is what [the outside check](outside-check.md) and later tests have since tried.
+
+## Left open by the fixes to 0.4.0
+
+None has a script. These may let someone in, or lose work, and come from reading:
+
+- A standby's revival is valid under any admin's certificate, even a revoked one's, if a member delivers it. With an altered program, the phrase and an evicted standby's keys, that may be a way in.
+- A revoked admin's circle is let in if its user has a later enrolment that is unused. An altered admin program can set a suspension's turn to its maximum.
+- A stolen member can invent chains without bound. A bound needs honest chains to be retired first.
+- `admin revoke` in a restored home, with no hub in reach, revokes only the key that the backup knows.
+- An eviction that a token of 0.4.0 left pending is lost if the token is revoked first.
+- The directory's grace runs while the server's certificate has expired, or the directory lacks its new token.
+- A removal's listing does not find damaged bytes in a staying hub's pack. A former keeper that lets go after `hubs add` takes the others' books for proof.
+- With only two hubs, a device that is quicker than the other hub leaves an emptied one without its backups' earlier shares. An evicted standby's pieces are not mended or moved with the hubs.
+- A rescue suspects a second standby whose share it cannot put together, and says nothing of a former standby's unreadable piece.
+- A device whose checkpoint is over 3 MiB writes no inventory. `status` says so.
+- `init --org --new-circle`, in a copy of a home that was made before its first start, may retract the original's device.
+- With no hub's word, an upgraded device whose log has changed since a loss takes an old member for a late one under `evict --since`, after a warning.
+- Before Linux 6.6, a partial read through a writable handle can pass for a reading, if the file is open already or has the size of a database.
+- The gap that a dropped plain file leaves in a unit is not noticed after a rebuild of the index, or on a device that joined later.
+- Two admin servers in one home may both act on one `Idempotency-Key`. A late repeat with no key can end a newer release, or undo another admin's quota.
+
+Seen, mostly once:
+
+- `mv OPEN-FILE f; rm f` leaves another device's unread `f` only in history.
+- An unfinished copy overtakes its program's earlier files that wait for ignore rules. `get DIR` writes ignored files under their true names. With both `.env` and `.env.ignored-here-backup` in a folder, `put` of an export took the old backup for `.env`.
+- After a start, the old name of a file whose rename waits behind a large file still opens.
+- After a rename, an edit and a forced purge, `recover` brings the file back whole, and yet fails for it.
+- With one of three hubs down, a device that joined after an old eviction cannot `leave`.
+- An idle hub notices a failed store only at its next read or upload, and answers `/healthz` with 200 until then.
+- At 20 kB/s down, a rescued machine that is still fetching adds nothing to its inventory.
+- A repeat with no key of an approval that succeeded gets an error. A sign-on that is cut short in a home with an earlier circle's files needs `phrase --forgotten`.
+- bsdtar gets a doubled attribute from `GET /v1/tree` if its name has `=` or `%`.
+- On an overloaded machine, a read through a cache was cut short, on 0.4.0 too. A `put` on a device that had just started said that it had stopped, and `TestASmallSwarm` failed once. None is traced.
+- 10,000 evictions at once all landed in one run. With a ramp of 20 s, 3 to 5% were missed, which is not traced.
+
+The simulator never refills stranded parcels. Nothing has run under a cap on memory.
 
 ## Left open by rescue, laptops and the fleet
 
