@@ -39,3 +39,16 @@ Most of the first 25 were a look against a deletion. That is excused, and not fi
 - After a second eviction, `recover` said that it was incomplete, and a deposited change neither showed nor was listed. That is not traced.
 - An undo can leave the empty directory of a repository that the thief made again.
 - The chore that drops a looked-at index does not wait for a program's hold.
+
+## After 0.4.0
+
+Each turn at the depot and each `verify` that passes now reads every listed file from some device's store, and a look writes an index that can be read.
+
+| Build | Schedules | Failed |
+|---|---|---|
+| With the fixes for refills, looks and dropped files | About 3,900 of the 10,000 from seed 73200000 | 73209473, [a restore that missed a moved unit](bugs/restore-is-silent-about-dropped-files.md) |
+| With that fixed, and [bare deletions](bugs/deletion-of-a-unit-comes-as-bare-headers.md) recognised | 4346 of the 10,000 from seed 73300000 | None |
+
+Neither sweep was run to its end. The schedules delete few files at a time, so they did not find the bare deletions. A real `rm -r` did.
+
+Two older leads did not show again. A refill that is cut off is finished by another device, at every cut and for every pair of devices: `TestARefillThatIsCutOffIsFinishedByAnother`. A lone device still tells of a lost envelope after a second joins.
