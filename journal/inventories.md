@@ -73,6 +73,14 @@ Each played `rescues`, `stocked` and the three mishaps about equally. [Every fai
 That is 45,000 different schedules with 9 failures. In none were bytes lost that a user still wanted, though the fault of 9200008992 could have lost some.
 No build has passed 20,000 without a failure, and the last three fixes and the sparing of an evicted circle's deposits came after the last sweep. `mishap-cut` passed 200 schedules at 152a967a, with 472 times inside an addition.
 
+The rules of [a rescue's checkpoints](rescue-and-checkpoints.md) were swept on several builds up to 955114d1: about 10,300 fresh schedules, most of `mishap-trip`, and not the 20,000 intended. Six failed. One is fixed, two were the twin's old rule, and three are open:
+
+| Seed | What the trace shows |
+|---|---|
+| `mishap-three` 8200000091 | **A loop.** A rescued machine puts a lost file back to an earlier version that it takes to be in reach. Nobody supplies that, so the change is waived, and made again about once a second without end (`reconciler.mend`). The lost file stays listed. |
+| `stocked` 8200000578 | A last rescue lacks one conflict copy that the members show. Not traced. |
+| `mishap-trip` 8100000292 | A lost device's parcel holds only a difference from a lost base. `recover` calls that incomplete until `--discard`, though both are waived (`leftIn`). |
+
 ## What it takes
 
 `path-rescue` has 20,000 files of 4 KiB, at 100 Mbit/s and 30 ms. These are three runs on a quiet machine of 32 cores.
