@@ -33,11 +33,14 @@ Seen, mostly once:
 - An idle hub notices a failed store only at its next read or upload, and answers `/healthz` with 200 until then.
 - At 20 kB/s down, a rescued machine that is still fetching adds nothing to its inventory.
 - A repeat with no key of an approval that succeeded gets an error. A sign-on that is cut short in a home with an earlier circle's files needs `phrase --forgotten`.
+- Under the hub policy, a `join` that is repeated before the hubs have heard of its first try cannot open that try's keys, and is told that the code has been used. `TestTheSameCodeFinishesAJoinWhoseNetworkFailed` failed so once, on an overloaded machine. The cause is by reading.
 - bsdtar gets a doubled attribute from `GET /v1/tree` if its name has `=` or `%`.
 - On an overloaded machine, a read through a cache was cut short, on 0.4.0 too. A `put` on a device that had just started said that it had stopped, and `TestASmallSwarm` failed once. None is traced.
 - 10,000 evictions at once all landed in one run. With a ramp of 20 s, 3 to 5% were missed, which is not traced.
 
-The simulator never refills stranded parcels. Nothing has run under a cap on memory.
+Of units: a state with no sum is not gated by a seal, and `verify` cannot judge it. A repository that is restored beside its former conflict copy is not in `conflicts`. The page offers to restore inside `.git`, and then refuses.
+
+The lab excuses every slow eviction once hubs in two sites are out of the admin's reach, even if a circle's own keepers are not. The simulator never refills stranded parcels. Nothing has run under a cap on memory.
 
 ## Left open by rescue, laptops and the fleet
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -102,8 +103,18 @@ func TestAFileThatIsLargerThanTheDiskIsReadWhole(t *testing.T) {
 	video, part := proctest.Random(24<<20), 1<<20
 	in, finish := copyIn(t, root+w.Path("here/video"))
 	must.Get(io.WriteString(in, video[:part]))
-	awaitSize(t, w, desktop, "video", part)
-	reads(t, desktop, "video", video[:part]) // It may be a log.
+	var unfinished string
+	w.Eventually("the part is beside its name", func() error {
+		found, err := desktop.API.List(t.Context(), "", false)
+		for _, e := range found {
+			if strings.HasPrefix(e.Path, "video (unfinished ") && e.Size == int64(part) {
+				unfinished = e.Path
+				return nil
+			}
+		}
+		return errors.Join(err, fmt.Errorf("it lists %v", found))
+	})
+	reads(t, desktop, unfinished, video[:part])
 	must.Get(io.WriteString(in, video[part:]))
 	finish()
 	awaitSize(t, w, desktop, "video", len(video))
