@@ -32,13 +32,15 @@ func (p *player) recordUsage(ctx context.Context, name string, devices func() in
 	}
 }
 
-// profile writes a heap profile at the end of the load, and three CPU profiles: of the
-// load, of the devices' return, and of the rest, in which the lab lists every folder.
+// profile writes a heap profile at the end of the load, and four CPU profiles: of setup,
+// of the load, of the devices' return, and of the rest, in which the lab lists every folder.
 func (p *player) profile(ctx context.Context) error {
-	if !p.clock.Until(ctx, 0) {
-		return nil
-	}
 	name := filepath.Join(string(p.Dir), fmt.Sprint("process-", p.Seat.Process))
+	if p.clock.Now() < 0 { // A hub that was killed starts again in the load.
+		if err := profileCPU(name+".setup.prof", func() { p.clock.Until(ctx, 0) }); err != nil || ctx.Err() != nil {
+			return err
+		}
+	}
 	load := profileCPU(name+".load.prof", func() { p.clock.Until(ctx, p.Workload.Duration.Time()-time.Second) })
 	var heap bytes.Buffer
 	err := errors.Join(load, pprof.WriteHeapProfile(&heap), os.WriteFile(name+".heap.prof", heap.Bytes(), 0o600))
