@@ -1,6 +1,7 @@
 package admin_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -47,4 +48,36 @@ func TestAChangeOfHubsTakesFewRoundTrips(t *testing.T) {
 			t.Errorf("it took %d", trips)
 		}
 	})
+}
+
+func TestHubsJoinASiteTogetherOnlyWhileNoneCanHaveACircle(t *testing.T) {
+	for name, c := range map[string]struct {
+		prepare func(*hubtest.Org)
+		lists   uint64
+	}{
+		"no circle":     {func(*hubtest.Org) {}, 1},
+		"a circle":      {func(o *hubtest.Org) { o.Circle("ann", "laptop") }, 3},
+		"a hub is down": {func(o *hubtest.Org) { o.Hubs[4].Stop() }, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 5, func(t *testing.T, o *hubtest.Org) {
+				c.prepare(o)
+				o.Pass(5 * time.Second)
+				addrs, before := []string{o.Hubs[0].Addr, o.Hubs[1].Addr, o.Hubs[2].Addr}, o.Admin.Hubs().Serial
+				if o.Admin.Operator.SetSites(t.Context(), append(addrs, "unlisted:1"), "eu") == nil || o.Admin.Hubs().Serial != before {
+					t.Fatal("an unlisted address was taken, or the others were placed")
+				}
+				o.Check(o.Admin.Operator.SetSites(t.Context(), addrs, "eu"))
+				list := o.Admin.Hubs()
+				if list.Serial != before+c.lists {
+					t.Errorf("it took %d lists", list.Serial-before)
+				}
+				for _, h := range list.Hubs {
+					if (h.Site == "eu") != slices.Contains(addrs, h.Addr) {
+						t.Errorf("%s is in the site %q", h.Addr, h.Site)
+					}
+				}
+			})
+		})
+	}
 }

@@ -107,12 +107,12 @@ func (c *hubsReplaceCmd) Run(ctx context.Context, e *env) error {
 }
 
 type hubsSiteCmd struct {
-	Addr string `arg:"" help:"The hub's address, as listed."`
+	Addr string `arg:"" help:"The hub's address, as listed, or several with commas between them."`
 	Name string `arg:"" help:"The site, such as eu-west, or \"\" for none."`
 }
 
 func (c *hubsSiteCmd) Run(ctx context.Context, e *env) error {
-	return relist(ctx, e, nil, nil, func(op *admin.Operator) error { return op.SetSite(ctx, c.Addr, c.Name) })
+	return relist(ctx, e, nil, nil, func(op *admin.Operator) error { return op.SetSites(ctx, strings.Split(c.Addr, ","), c.Name) })
 }
 
 func changeHubs(ctx context.Context, e *env, c admin.HubChange) error {
