@@ -40,7 +40,7 @@ Seen, mostly once:
 
 Of units: a state with no sum is not gated by a seal, and `verify` cannot judge it. A repository that is restored beside its former conflict copy is not in `conflicts`. The page offers to restore inside `.git`, and then refuses.
 
-The lab excuses every slow eviction once hubs in two sites are out of the admin's reach, even if a circle's own keepers are not. The simulator never refills stranded parcels. Nothing has run under a cap on memory.
+The simulator never refills stranded parcels. Nothing has run under a cap on memory.
 
 ## Left open by rescue, laptops and the fleet
 

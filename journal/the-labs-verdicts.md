@@ -14,6 +14,7 @@ The whole fleet failed five checks on 0.4.0, and no violation was a wrong answer
 A recovery that a depot answered is judged as before, whatever it said. One that none answered still fails `kept`, and the search only gives it its right name. It goes by author and recipient, since a hub cannot say which write a parcel has.
 
 A second reader found the first version looser in two ways. It excused an unanswered recovery, so one parcel covered all of its author's lost deposits. And any one hub that was down excused a slow eviction. Both are closed.
+The excuse that replaced it was still too wide: any two hubs in different sites excused every circle. The lab now records a circle's keepers, and only those count.
 
 A second new rule fails a device that waits a minute for any log. Two such devices had equal logs, and so passed, or failed by chance when one got the real log first.
 

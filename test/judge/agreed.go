@@ -119,6 +119,7 @@ func (j *judge) mayLackKeepers(m trace.Membership) bool {
 	away := map[string]bool{}
 	for _, hub := range j.Hubs {
 		switch {
+		case m.Keepers != nil && !slices.Contains(m.Keepers, hub):
 		case j.met(trace.Admin, hub, m.Start, agreeWithin) < m.End:
 		case sites >= 3:
 			away[j.Sites[hub]] = true

@@ -212,6 +212,13 @@ func acceptedAfter(took time.Duration) doctor {
 	return all(step(1700, trace.Evict, "c", trace.Admin), func(t *trace.Trace) { t.Memberships[len(t.Memberships)-1].End += took * second })
 }
 
+// inThreeSites has two hubs in each, of which the first keeps the circle at the last eviction.
+func inThreeSites(t *trace.Trace) {
+	t.Hubs = []string{"hub1", "hub2", "hub3", "hub4", "hub5", "hub6"}
+	t.Sites = map[string]string{"hub1": "west", "hub2": "east", "hub3": "north", "hub4": "west", "hub5": "east", "hub6": "north"}
+	t.Memberships[len(t.Memberships)-1].Keepers = t.Hubs[:3]
+}
+
 // hearsAt has b keep its old log until some time.
 func hearsAt(at time.Duration) doctor {
 	return func(t *trace.Trace) {

@@ -22,6 +22,8 @@ type Membership struct {
 	By     string // the node that made it
 	// Accepted says that an admin's eviction was reported durable on two hubs.
 	Accepted bool `json:",omitempty"`
+	// Keepers are the hubs that kept the circle at an admin's eviction, if the run knows them.
+	Keepers []string `json:",omitempty"`
 	// HandedOver says that a node left only once others had its files.
 	HandedOver bool `json:",omitempty"`
 }

@@ -63,7 +63,7 @@ func (s *story) lastStep(slot int, t time.Duration) (last plan.Step) {
 }
 
 func (s *story) membership(kind string, step plan.Step, at time.Duration) trace.Membership {
-	return trace.Membership{Span: span(at, max(at, s.stepped[step], s.accepted[step])), Kind: kind, Node: s.Name(step.On), By: s.Name(step.By)}
+	return trace.Membership{Span: span(at, max(at, s.stepped[step], s.accepted[step])), Kind: kind, Node: s.Name(step.On), By: s.Name(step.By), Keepers: s.keepers}
 }
 
 // mayLinger reports whether a device is out of the run only because a machine

@@ -26,6 +26,8 @@ type story struct {
 	// stepped has the time of each membership step that was carried out, and accepted when
 	// the admin knew an eviction to be on two hubs.
 	stepped, accepted map[plan.Step]time.Duration
+	// keepers are the circle's hubs, if the admin has named them.
+	keepers []string
 	// members are the devices that end as members.
 	members []int
 	// unrecorded are the paths that a destroyed machine may have changed unheard.
@@ -155,7 +157,10 @@ func (s *story) file(e *record.Event) error {
 		}
 		times := s.stepped
 		if e.Kind == record.Accepted {
-			times = s.accepted
+			times, s.keepers = s.accepted, nil
+			for _, hub := range e.Keepers {
+				s.keepers = append(s.keepers, hubName(hub))
+			}
 		}
 		if _, again := times[s.Steps[e.Op]]; !again && e.Err == "" {
 			times[s.Steps[e.Op]] = e.At

@@ -77,7 +77,7 @@ const (
 	// Stepped is a membership step, dated from the start of the attempt that worked: Op is
 	// its index. A refused attempt has Err.
 	Stepped Kind = "stepped"
-	// Accepted is the admin's learning that two hubs have the eviction of step Op.
+	// Accepted is the admin's learning that two hubs have the eviction of step Op. It names the circle's Keepers.
 	Accepted Kind = "accepted"
 	Logged   Kind = "logged" // Log, which the device has now seen
 	// Wrapped is an envelope that the device made, sent or stored: Way,
@@ -114,6 +114,7 @@ type Event struct {
 	Version    Hash          `json:"version,omitempty"`
 	Peer       Hash          `json:"peer,omitempty"`    // its key
 	Holders    []int         `json:"holders,omitempty"` // slots
+	Keepers    []int         `json:"keepers,omitempty"` // hubs
 	Contents   []Hash        `json:"contents,omitempty"`
 	Recipients []Hash        `json:"recipients,omitempty"`
 	Keys       []Hash        `json:"keys,omitempty"`
