@@ -80,7 +80,7 @@ func (x *recovery) admissible() causal.Set {
 
 // hasHeadersNotedBy is hasHeadersOf for a member out of reach, by a note that it has left since the last change of members.
 func (r *Replica) hasHeadersNotedBy(p *copies.Report) bool {
-	return slices.ContainsFunc(r.depot.listing.Items(), func(it *deposit.Item) bool {
+	return slices.ContainsFunc(r.depot.listing.Of(deposit.Notes), func(it *deposit.Item) bool {
 		fresh := it.Depositor == p.ID && it.Label != nil && it.Label.Report != nil && slices.Equal(it.Heads, r.log.Heads())
 		return fresh && r.catchUp.levelWithNote(it.Label.Report)
 	})

@@ -229,7 +229,7 @@ func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {
 		m.Before = r.firstFill()
 	}
 	if slices.ContainsFunc(labels, func(l *deposit.Label) bool { return l.Report != nil }) {
-		for _, it := range r.depot.listing.Items() { // It may have fallen asleep before it could leave a later note.
+		for _, it := range r.depot.listing.Of(deposit.Stored) { // It may have fallen asleep before it could leave a later note.
 			r.noteStored(it)
 		}
 	}

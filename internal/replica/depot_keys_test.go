@@ -32,7 +32,7 @@ func TestANewcomerFreesWhatALostLaptopLeftForASpare(t *testing.T) {
 			fresh.wantLevel(save, Deposited, true)
 			w.sit(desktop)
 			desktop.wantFile("slides", slides)
-			if keys := desktop.depot.listing.Newest(func(it *deposit.Item) bool { return it.Label.Keys != nil }); keys != nil {
+			if keys := deposit.Newest(desktop.depot.listing.Items(), func(it *deposit.Item) bool { return it.Label.Keys != nil }); keys != nil {
 				t.Fatal("the keys are still in the depot")
 			}
 		})
@@ -47,7 +47,7 @@ func TestAKeyAdmitsNothingOfARemovedDevice(t *testing.T) {
 	w.remove(desktop, laptop)
 	fresh := w.newcomer(desktop, 0)
 	w.sit(fresh, desktop, fresh, desktop, fresh)
-	left := fresh.depot.listing.Newest(func(it *deposit.Item) bool { return it.Depositor == laptop.self })
+	left := deposit.Newest(fresh.depot.listing.Items(), func(it *deposit.Item) bool { return it.Depositor == laptop.self })
 	if _, err := fresh.read("last"); err == nil || left == nil || !left.Guest() || left.Verdict(fresh.self) != 0 {
 		t.Fatalf("the newcomer reads the file with %v, and has the parcel as %+v", err, left)
 	} else if len(desktop.Status().Left) != 1 {
@@ -60,7 +60,7 @@ func TestAFalseKeySpoilsNoParcel(t *testing.T) {
 	laptop, desktop, data := n[0], n[1], random(5000)
 	laptop.put("work", data)
 	w.sit(laptop)
-	work := laptop.depot.listing.Newest(func(it *deposit.Item) bool { return len(it.Label.Whole) > 0 })
+	work := deposit.Newest(laptop.depot.listing.Items(), func(it *deposit.Item) bool { return len(it.Label.Whole) > 0 })
 	fresh := w.newcomer(desktop, 0)
 	w.dial(fresh)
 	w.run(time.Second)

@@ -45,10 +45,8 @@ func (c *catchUp) levelWithNote(note *deposit.Report) bool {
 
 // noters returns the devices that have a note in the depot.
 func (d *depot) noters() (ids []circle.DeviceID) {
-	for _, it := range d.listing.Items() {
-		if it.Note {
-			ids = append(ids, it.Depositor)
-		}
+	for _, it := range d.listing.Of(deposit.Notes) {
+		ids = append(ids, it.Depositor)
 	}
 	return ids
 }

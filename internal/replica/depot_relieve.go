@@ -15,7 +15,7 @@ import (
 func (s *DepotSession) relieve() {
 	r, w := s.r, &s.r.wants
 	var dots causal.Set
-	for _, it := range r.depot.listing.Items() {
+	for _, it := range r.depot.listing.Of(deposit.Unjudged) {
 		if it.Label != nil && r.depot.listing.ByMember(it) && awaits(it, r.self) && !r.cacheLeaves(it) {
 			dots.AddAll(it.Label.Whole)
 		} else if it.Guest() && it.Verdict(r.self) == 0 && !r.cache.on() {

@@ -55,8 +55,8 @@ func (r *Replica) askedWhole() (dots causal.Set) {
 // parcelWithAllOf returns one for which the depot keeps every chunk of a version, or nil.
 func (r *Replica) parcelWithAllOf(v *folder.Version) *deposit.Item {
 	listing := &r.depot.listing
-	return listing.Newest(func(it *deposit.Item) bool {
-		return it.Label.Whole.Has(v.Dot) && !it.Label.Partial.Has(v.Dot) && !it.Marks.Yields && listing.ByMember(it)
+	return deposit.Newest(listing.Holding(causal.SetOf(v.Dot)), func(it *deposit.Item) bool {
+		return !it.Label.Partial.Has(v.Dot) && !it.Marks.Yields && listing.ByMember(it)
 	})
 }
 

@@ -73,5 +73,5 @@ func (r *Replica) abandoned() causal.Set {
 func (r *Replica) hasReadLabels() bool {
 	d := &r.depot
 	awaited := func(it *deposit.Item) bool { return slices.Contains(it.Slips, r.self) && unread(it, r.self) }
-	return d.collected() && !d.listing.Partial && !d.listing.Short && !slices.ContainsFunc(d.listing.Items(), awaited)
+	return d.collected() && !d.listing.Partial && !d.listing.Short && !slices.ContainsFunc(d.listing.Of(deposit.Unread), awaited)
 }

@@ -48,9 +48,11 @@ func (m *Member) Demand(report *copies.Report, s *Stock, l *Listing, called int6
 
 // basesFor returns those of some bases on which a member's parcels rest, apart from parcels that bring only what is done.
 func (l *Listing) basesFor(id circle.DeviceID, among, done causal.Set) (bases causal.Set) {
-	for i := 0; i < len(l.items) && len(among) > 0; i++ {
-		it := l.items[i]
-		if l.brings(claimant{id, coming}, it) && len(it.Label.Partial) > 0 && it.Verdict(id) == 0 && !done.Includes(it.Label.Whole) {
+	if len(among) == 0 {
+		return nil
+	}
+	for _, it := range l.Of(Resting) {
+		if l.brings(claimant{id, coming}, it) && it.Verdict(id) == 0 && !done.Includes(it.Label.Whole) {
 			bases.AddAll(it.Label.Bases().Intersect(among))
 		}
 	}

@@ -31,14 +31,7 @@ func (l *Listing) alone(it *Item) bool {
 }
 
 // Drafts returns this device's drafts that nobody has collected.
-func (l *Listing) Drafts() (drafts []*Item) {
-	for _, it := range l.items {
-		if it.Marks.Yields && l.alone(it) {
-			drafts = append(drafts, it)
-		}
-	}
-	return drafts
-}
+func (l *Listing) Drafts() []*Item { return slices.Clone(l.Of(drafts)) }
 
 // DraftUntil returns when a version is next to be sealed, or the zero time if its file's uncollected versions take
 // under a sixteenth of the quota. line has it and those, the newest first. It is sealed at once
@@ -46,9 +39,8 @@ func (l *Listing) Drafts() (drafts []*Item) {
 func (l *Listing) DraftUntil(line []causal.Dot, awaited causal.Set) time.Time {
 	var sealed causal.Set
 	var size, last int64
-	earlier := causal.SetOf(line[1:]...)
-	for _, it := range l.items {
-		if !it.Marks.Yields && l.alone(it) && len(it.Label.Whole.Intersect(earlier)) > 0 {
+	for _, it := range l.Holding(causal.SetOf(line[1:]...)) {
+		if !it.Marks.Yields && l.alone(it) {
 			size, last = size+it.Size, max(last, it.Label.Time)
 			sealed.AddAll(it.Label.Whole)
 		}

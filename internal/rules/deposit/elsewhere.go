@@ -30,9 +30,9 @@ func (l *Listing) Elsewhere(peers []*copies.Report, files causal.Set) (all Goods
 	return all, differences.Intersect(all.Content)
 }
 
-// builtOn adds to some contents all that the parcels can make of them.
+// builtOn adds to some contents, which include the complete ones, all that the parcels can make of them.
 func (l *Listing) builtOn(whole causal.Set, peers []*copies.Report, files causal.Set) causal.Set {
-	differences := slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool {
+	differences := slices.DeleteFunc(slices.Clone(l.Of(Resting)), func(it *Item) bool {
 		return !slices.ContainsFunc(peers, func(p *copies.Report) bool { return l.brings(claimant{p.ID, kept}, it) })
 	})
 	for before := 0; before != len(differences); {

@@ -48,7 +48,7 @@ func (l *Listing) needsGuest(it *Item, id circle.DeviceID) bool {
 
 // KeysDue returns the parcels whose keys this device has, and has not left for a member that needs them.
 func (l *Listing) KeysDue(to circle.DeviceID, m *Member) (due []*Item) {
-	for _, it := range l.items {
+	for _, it := range l.Of(slipless) {
 		if label := it.Label; m.TakesKeys && label != nil && !label.Proposal && label.Keys == nil && (label.Part == nil || m.TakesParts) &&
 			slices.Contains(it.Slips, l.self) && l.needsGuest(it, to) {
 			due = append(due, it)
@@ -58,8 +58,8 @@ func (l *Listing) KeysDue(to circle.DeviceID, m *Member) (due []*Item) {
 		return nil
 	}
 	left := map[parcel.ID]bool{}
-	for _, it := range l.items {
-		if it.Label != nil && it.Depositor == l.self && it.waitsFor(to) {
+	for _, it := range l.Of(keyring) {
+		if it.Depositor == l.self && it.waitsFor(to) {
 			for _, k := range it.Label.Keys {
 				left[k.ID] = true
 			}

@@ -22,6 +22,9 @@ type Item struct {
 	// DamagedSince is zero unless it is Damaged. See NoteDamage.
 	DamagedSince time.Time
 
+	// order counts the parcels up to this one, as they were listed.
+	order   int
+	classes classes
 	// voucher is a device whose receipt for it has been checked.
 	voucher circle.DeviceID
 	// heard says that its depositor's report has taken what it can from the label.
@@ -102,11 +105,18 @@ type Listing struct {
 	Partial     bool
 	Short       bool
 
-	self  circle.DeviceID
-	log   *circle.Log
-	items []*Item // the oldest first
-	byID  map[parcel.ID]*Item
-	// parts is in the same order, and has some that have gone.
+	self    circle.DeviceID
+	log     *circle.Log
+	members []circle.DeviceID
+	byID    map[parcel.ID]*Item
+	lists   [classCount]classList
+	// sums has those of some blocks, by number.
+	sums map[int]*sums
+	// last is the order of the newest item, and visits is for Visits.
+	last, visits int
+	// leaving has the items that may have gone, once the last page is in.
+	leaving []*Item
+	// parts has the oldest first, and some that have gone.
 	parts []*Item
 	// sent has this device's own parcels, until the depot speaks of them.
 	sent map[parcel.ID]*Item
@@ -136,8 +146,13 @@ func (l *Listing) Begin(self circle.DeviceID, log *circle.Log) {
 		l.byID = map[parcel.ID]*Item{}
 	}
 	l.self, l.log, l.sent, l.unlisted, l.covers = self, log, map[parcel.ID]*Item{}, nil, nil
-	for _, it := range l.items {
+	l.members, l.sums = nil, map[int]*sums{}
+	for _, m := range log.Members() {
+		l.members = append(l.members, m.ID)
+	}
+	for _, it := range l.Items() {
 		l.judge(it)
+		l.classify(it)
 	}
 }
 
@@ -156,14 +171,11 @@ func (l *Listing) judge(it *Item) {
 	it.removed = l.judged.since
 }
 
-// Items returns all the parcels, the oldest first. The caller must not change the list.
-func (l *Listing) Items() []*Item { return l.items }
-
 // Apply takes one page, and returns the items that are new or have changed, and those that have gone.
 func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	if l.Quota, l.Used, l.Partial, l.Short = page.Quota, page.Used, page.Partial, page.Short; page.Reset {
-		l.Cursor = parcel.Cursor{}
-		for _, it := range l.items {
+		l.Cursor, l.leaving = parcel.Cursor{}, slices.Clone(l.Items())
+		for _, it := range l.leaving {
 			it.unconfirmed = true
 		}
 	}
@@ -171,25 +183,38 @@ func (l *Listing) Apply(page *parcel.Listing) (changed, gone []*Item) {
 	for _, e := range page.Entries {
 		if it := l.put(e); !e.Gone {
 			changed = append(changed, it)
+		} else {
+			l.leaving = append(l.leaving, it)
 		}
 	}
 	if page.More {
 		return changed, nil
 	}
-	for _, it := range l.items {
-		if it.Gone = it.Gone || it.unconfirmed; it.Gone {
-			delete(l.byID, it.ID)
-			l.forget(it)
-			if gone = append(gone, it); !it.Note {
-				l.covers, l.stale = nil, true
-			}
+	for _, it := range InOrder(l.leaving) {
+		if it.Gone || it.unconfirmed {
+			l.drop(it)
+			gone = append(gone, it)
 		}
 	}
 	l.Rooms, l.unlisted = page.Rooms, slices.DeleteFunc(l.unlisted, func(it *Item) bool { return !it.unlisted || it.Gone })
-	if l.Cursor = page.Cursor; gone != nil {
-		l.items = slices.DeleteFunc(slices.Clone(l.items), func(it *Item) bool { return it.Gone })
-	}
+	l.Cursor, l.leaving = page.Cursor, nil
 	return changed, gone
+}
+
+func (l *Listing) drop(it *Item) {
+	it.Gone = true
+	delete(l.byID, it.ID)
+	l.forget(it)
+	l.review(it)
+	if !it.Note {
+		l.covers, l.stale = nil, true
+	}
+}
+
+// review is called whenever an item has changed.
+func (l *Listing) review(it *Item) {
+	delete(l.sums, it.block())
+	l.classify(it)
 }
 
 func (l *Listing) put(e parcel.Entry) *Item {
@@ -197,7 +222,8 @@ func (l *Listing) put(e parcel.Entry) *Item {
 	if it == nil {
 		it = cmp.Or(l.sent[e.ID], new(Item))
 		delete(l.sent, e.ID)
-		l.byID[e.ID], l.items = it, append(l.items, it)
+		l.last++
+		l.byID[e.ID], it.order = it, l.last
 		l.notePart(it)
 	}
 	was := *it
@@ -218,6 +244,7 @@ func (l *Listing) Read(it *Item, label *Label) {
 	if label == nil {
 		it.Garbage, l.covers = true, nil
 		l.forget(it)
+		l.review(it)
 		return
 	}
 	it.Label, it.Note = label, label.Report != nil
@@ -252,21 +279,25 @@ func (l *Listing) Answered(id parcel.ID, size int64, held bool) {
 // Has reports whether the depot has listed a parcel, or has answered that it holds it.
 func (l *Listing) Has(id parcel.ID) bool { return l.byID[id] != nil }
 
+// Item returns such a parcel, or nil.
+func (l *Listing) Item(id parcel.ID) *Item { return l.byID[id] }
+
 // Contents returns the versions of which some parcel has content, whoever can collect it. The caller must not change it.
 func (l *Listing) Contents() causal.Set {
 	if l.stale {
 		l.contents, l.stale = nil, false
-		for _, it := range l.items {
-			l.noteContents(it)
+		for _, s := range l.blocks() {
+			l.contents.AddAll(s.contents)
 		}
 	}
 	return l.contents
 }
 
-func (l *Listing) noteContents(it *Item) {
-	if it.Label != nil && !it.Gone {
-		l.contents.AddAll(it.Label.Contents())
+func (it *Item) contents() causal.Set {
+	if it.Label == nil || it.Gone {
+		return nil
 	}
+	return it.Label.Contents()
 }
 
 // Vouch takes one of the results of Vouchers.
@@ -280,12 +311,14 @@ func (l *Listing) Vouch(id parcel.ID, voucher circle.DeviceID) {
 // Heard is called once a parcel's label has no more to add to its depositor's report.
 func (l *Listing) Heard(it *Item) {
 	it.heard = true
+	delete(l.sums, it.block())
 	delete(l.covers, claimant{it.Depositor, coming})
 	delete(l.covers, claimant{it.Depositor, kept})
 }
 
 func (l *Listing) count(it *Item) {
-	l.noteContents(it)
+	l.review(it)
+	l.contents.AddAll(it.contents())
 	for who, c := range l.covers {
 		l.add(c, who, it)
 	}
@@ -339,22 +372,9 @@ func (l *Listing) cover(who claimant) *Cover {
 		l.covers = map[claimant]*Cover{}
 	}
 	if l.covers[who] == nil {
-		l.covers[who] = new(Cover)
-		for _, it := range l.items {
-			l.add(l.covers[who], who, it)
-		}
+		l.covers[who] = l.sumCover(who)
 	}
 	return l.covers[who]
-}
-
-// Newest returns the last parcel with a label that passes a test, or nil.
-func (l *Listing) Newest(test func(*Item) bool) *Item {
-	for _, it := range slices.Backward(l.items) {
-		if it.Label != nil && !it.Gone && !it.Damaged && !it.Garbage && test(it) {
-			return it
-		}
-	}
-	return nil
 }
 
 // Collected reports whether a member other than its depositor has stored the parcel.

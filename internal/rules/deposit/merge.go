@@ -33,14 +33,11 @@ func (it *Item) holders() []circle.DeviceID {
 }
 
 // Copies returns the parcels in this device's own room that have two holders, and so may be withdrawn.
-func (l *Listing) Copies() (items []*Item) {
-	for _, it := range l.items {
-		if it.Depositor == l.self && it.Marks.Own && !it.Marks.Yields && (len(it.Marks.Has) > 0 || it.Collected()) &&
-			it.Label != nil && !it.Damaged && l.ByMember(it) {
-			items = append(items, it)
-		}
-	}
-	return items
+func (l *Listing) Copies() []*Item { return slices.Clone(l.Of(ownCopies)) }
+
+func (l *Listing) isCopy(it *Item) bool {
+	return it.Depositor == l.self && it.Marks.Own && !it.Marks.Yields && (len(it.Marks.Has) > 0 || it.Collected()) &&
+		it.Label != nil && !it.Damaged && l.ByMember(it)
 }
 
 // NextBatch returns the next to merge among some Copies, or nil. live has the headers that are kept, and the current contents.
@@ -93,8 +90,8 @@ func (l *Listing) fill(b *Batch, live Goods) *Batch {
 
 // basesBeside returns what the parcels other than some rest on.
 func (l *Listing) basesBeside(some []*Item) (bases causal.Set) {
-	for _, it := range l.items {
-		if it.Label != nil && len(it.Label.Partial) > 0 && !slices.Contains(some, it) {
+	for _, it := range l.Of(Resting) {
+		if !slices.Contains(some, it) {
 			bases.AddAll(it.Label.Bases())
 		}
 	}

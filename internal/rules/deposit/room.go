@@ -37,7 +37,7 @@ func (l *Listing) oldRoom(m parcel.Marks, needers []circle.DeviceID) int64 {
 	}
 	beside := func(stays func(*Item) bool) int64 {
 		room := size - l.Used
-		for _, it := range l.items {
+		for _, it := range l.Of(Stored) {
 			if it.Collected() && !stays(it) {
 				room += it.Size
 			}
@@ -72,7 +72,7 @@ func (l *Listing) MostKept() int64 { return (l.Quota - l.Quota/16) / 2 }
 
 // Kept returns the bytes of the copies that are kept for a member.
 func (l *Listing) Kept(id circle.DeviceID) (bytes int64) {
-	for _, it := range l.items {
+	for _, it := range l.Of(keptCopies) {
 		if slices.Contains(it.Marks.KeptFor, id) && it.Verdict(id) == 0 {
 			bytes += it.Size
 		}

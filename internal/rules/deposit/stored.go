@@ -69,11 +69,10 @@ func (l *Listing) Save(rows Rows) {
 		rows.Delete(labelRows + string(id[:]))
 	}
 	l.forgotten = nil
-	for _, it := range l.items {
-		if !it.stored && it.Label != nil && !it.Note && !it.Garbage {
-			it.stored = true
-			rows.Put(labelRows+string(it.ID[:]), (&head{it.Depositor, it.Heads, it.Label}).append(nil))
-		}
+	for _, it := range l.Of(unsaved) {
+		rows.Put(labelRows+string(it.ID[:]), (&head{it.Depositor, it.Heads, it.Label}).append(nil))
+		it.stored = true
+		l.classify(it)
 	}
 }
 

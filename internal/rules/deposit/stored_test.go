@@ -11,6 +11,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/copies"
 	"lockbox/internal/rules/parcel"
+	"lockbox/test/parceltest"
 )
 
 type rows map[string][]byte
@@ -34,7 +35,7 @@ func start(stored rows, ids ...byte) *Listing {
 	for _, id := range ids {
 		page.Entries = append(page.Entries, parcel.Entry{ID: parcel.ID{id}, Depositor: circle.DeviceID{2}})
 	}
-	l.Begin(reader, nil)
+	l.Begin(reader, parceltest.NewCircle(1).Log)
 	l.Apply(page)
 	l.Restore(stored)
 	return l
