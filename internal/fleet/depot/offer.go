@@ -71,8 +71,8 @@ func (p *passer) offer(a *account, delay time.Duration) {
 	}
 	o, outs := a.book.Offer(since, fresh)
 	o.Number = p.offers.Add(1)
-	s := scratches.Get().(*scratch)
-	defer scratches.Put(s)
+	s := scratchFor(placed(outs))
+	defer s.release()
 	notice, wait := p.depot.encodeOffer(o, outs, s), linger
 	if len(outs) > 1 {
 		wait = 0

@@ -20,8 +20,9 @@ type Options struct {
 	Store blob.Store
 	Name  string // of the Store, as its user gave it
 	// Off makes the depot serve nobody. It keeps what it holds, and still erases slips.
-	Off    bool
-	Memory int64 // for books; zero for the default
+	Off     bool
+	Memory  int64 // for books; zero for the default
+	Buffers int64 // for what is on its way between keepers; likewise
 }
 
 // ParseOptions reads "", "off", a directory or s3://BUCKET/PREFIX. Hubs may share

@@ -47,14 +47,33 @@ type run struct {
 	sizes []int
 }
 
-var runs = sync.Pool{New: func() any { return new(run) }}
+// wholeRuns have the memory for one, and are kept apart so that only those which count towards maxRuns hold it.
+var (
+	shortRuns = sync.Pool{New: func() any { return new(run) }}
+	wholeRuns = sync.Pool{New: func() any { return &run{data: make([]byte, 0, packs.RunSize)} }}
+)
 
 // add takes a whole run's memory only once the upload has proved large. Most are inventories of a few chunks.
-func (r *run) add(chunk *parcel.Chunk) {
-	if len(r.data)+len(chunk.Data) > packs.RunSize/8 && cap(r.data) < packs.RunSize {
-		r.data = append(make([]byte, 0, packs.RunSize), r.data...)
+func (r *run) add(chunk *parcel.Chunk) *run {
+	if len(r.data)+len(chunk.Data) > packs.RunSize/8 && !r.whole() {
+		short := r
+		r = wholeRuns.Get().(*run)
+		r.data, r.ids, r.sizes = append(r.data, short.data...), append(r.ids, short.ids...), append(r.sizes, short.sizes...)
+		short.release()
 	}
 	r.data, r.ids, r.sizes = append(r.data, chunk.Data...), append(r.ids, chunk.ID), append(r.sizes, len(chunk.Data))
+	return r
+}
+
+func (r *run) whole() bool { return cap(r.data) >= packs.RunSize }
+
+func (r *run) release() {
+	r.data, r.ids, r.sizes = r.data[:0], r.ids[:0], r.sizes[:0]
+	if r.whole() {
+		wholeRuns.Put(r)
+	} else {
+		shortRuns.Put(r)
+	}
 }
 
 // storeAhead reports whether it has taken the chunk.
@@ -76,9 +95,9 @@ func (t *talk) storeAhead(chunk *parcel.Chunk) (bool, error) {
 	}
 	crowded := false
 	if p.run == nil {
-		p.run, crowded = runs.Get().(*run), d.runs.Add(1) > maxRuns
+		p.run, crowded = shortRuns.Get().(*run), d.runs.Add(1) > maxRuns
 	}
-	p.run.add(chunk)
+	p.run = p.run.add(chunk)
 	d.gathered.Add(int64(len(chunk.Data)))
 	if p.chunks, p.bytes = p.chunks+1, p.bytes+len(chunk.Data); p.chunks == 1 {
 		p.since, p.timer = time.Now(), time.AfterFunc(bulkAge, func() {
@@ -104,29 +123,36 @@ func (t *talk) flush() error {
 
 // endRun writes any run, and may go on to flush. The caller holds the lock.
 func (t *talk) endRun(flush bool) error {
-	d, p := t.account.depot, &t.intake.pending
-	r := p.run
-	if r != nil {
-		defer func() {
-			d.gathered.Add(-int64(len(r.data)))
-			d.runs.Add(-1)
-			r.data, r.ids, r.sizes = r.data[:0], r.ids[:0], r.sizes[:0]
-			runs.Put(r)
-		}()
+	p := &t.intake.pending
+	if r := p.run; r != nil {
 		p.run = nil
-		places, err := t.write(r)
-		if err != nil {
-			d.complain("write a pack", err)
-			return errors.Join(t.enterStored(), t.refuse(r))
-		}
-		for i, place := range places {
-			p.stored = append(p.stored, storedChunk{r.ids[i], place})
+		if err := t.store(r); err != nil {
+			return err
 		}
 	}
 	if !flush {
 		return nil
 	}
 	return t.enterStored()
+}
+
+// store gives up the run's memory before any wait for a sync.
+func (t *talk) store(r *run) error {
+	d, p := t.account.depot, &t.intake.pending
+	defer func() {
+		d.gathered.Add(-int64(len(r.data)))
+		d.runs.Add(-1)
+		r.release()
+	}()
+	places, err := t.write(r)
+	if err != nil {
+		d.complain("write a pack", err)
+		return errors.Join(t.enterStored(), t.refuse(r))
+	}
+	for i, place := range places {
+		p.stored = append(p.stored, storedChunk{r.ids[i], place})
+	}
+	return nil
 }
 
 // write leaves in the cache only what is about to be passed on, or is too short to be worth a wait for the disk.

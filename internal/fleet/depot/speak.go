@@ -3,6 +3,7 @@ package depot
 import (
 	"context"
 	"errors"
+	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -39,10 +40,16 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 		} else if err == nil {
 			err = t.account.depot.books.Wait(ctx, ticket)
 		}
-		if size := placed(outs); size > 0 {
+		size, repay := placed(outs), func() {}
+		if err == nil && t.withKeeper() { // They are in memory as they are read, and again as frames.
+			if repay, err = t.lenders().out.borrow(ctx, t.keeper, 2*int64(size)); err != nil {
+				return over, err
+			}
+		}
+		if size > 0 {
 			t.spend(&tab, size)
 		}
-		s := scratches.Get().(*scratch) // Only now, or every talk that waits for a commit would hold one.
+		s := scratchFor(size) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {
 			err = t.account.fill(ctx, outs, &t.reader, s, map[uint64]bool{})
 		}
@@ -54,7 +61,8 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 			outs = []rules.Output{{Frame: &parcel.Refusal{Code: t.fail(ctx, err)}}}
 		}
 		err = errors.Join(err, t.send(outs, &s.batch))
-		scratches.Put(s)
+		s.release()
+		repay()
 	}
 	return over, err
 }
@@ -80,10 +88,25 @@ type scratch struct {
 	data  []byte
 	batch wire.Batch
 	offer []byte
+	class int
 }
 
+// scratches are kept by size, or each of many small talks that wait for the network could hold the buffers of a large one.
 // A busy hub collects several times a second, and each would empty a pool.Pool.
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches [8]sync.Pool
+
+// scratchFor returns one that can take so many bytes.
+func scratchFor(size int) *scratch {
+	class := min(bits.Len(uint(size>>15)), len(scratches)-1)
+	s, ok := scratches[class].Get().(*scratch)
+	if !ok {
+		s = &scratch{class: class}
+	}
+	s.data = slices.Grow(s.data[:0], size)
+	return s
+}
+
+func (s *scratch) release() { scratches[s.class].Put(s) }
 
 func (s *scratch) take(n int) []byte {
 	if cap(s.data)-len(s.data) < n {

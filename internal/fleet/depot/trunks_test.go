@@ -167,3 +167,42 @@ func TestAnEvictionResetsOnlyATrunkThatMayHoldItsSlips(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsOnItsWayBetweenKeepersHasABudget(t *testing.T) {
+	const budget, circles = 32 << 20, 24
+	for name, sender := range map[string]bool{"the emptied hub's": false, "the sender's": true} {
+		t.Run(name, func(t *testing.T) {
+			run(t, 3, func(t *testing.T, w *world) {
+				worlds, saves := []*world{w}, []parceltest.Save{w.save(w.Hubs[0], large)}
+				for i := range circles - 1 {
+					worlds = append(worlds, newWorld(t, w.Org, fmt.Sprint("user", i)))
+					saves = append(saves, worlds[i+1].save(w.Hubs[0], large))
+				}
+				w.Pass(time.Minute)
+				emptied, tight := w.Hubs[2], w.Hubs[2:]
+				if sender {
+					tight = w.Hubs[:2]
+				}
+				for _, h := range tight {
+					w.restart(h, func() { h.Depot.Buffers = budget })
+				}
+				w.spreadHubs(time.Second)
+				w.Pass(time.Minute)
+				before, most := w.metric("depot_sent_bytes_total", w.Hubs[:2]...), 0
+				w.restart(emptied, emptied.Empty)
+				for range 600 {
+					w.Pass(250 * time.Millisecond)
+					most = max(most, w.metric("depot_sent_bytes_total", w.Hubs[:2]...)-before-w.metric("depot_received_bytes_total", emptied))
+				}
+				if held := w.metric("depot_buffer_bytes", w.Hubs...); most > budget/2 || held > 0 {
+					t.Errorf("up to %d bytes were on their way, and %d are still set aside", most, held)
+				}
+				w.Hubs[0].Stop()
+				w.Hubs[1].Stop()
+				for i, w := range worlds {
+					w.holds(emptied, saves[i])
+				}
+			})
+		})
+	}
+}

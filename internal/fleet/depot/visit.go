@@ -7,6 +7,7 @@ import (
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
+	"lockbox/internal/shell/hub/wire"
 )
 
 // hostVisits serves one visit after another.
@@ -80,7 +81,7 @@ func (a *account) show(ctx context.Context, pipe line, to org.Key) (parcel.Code,
 	before, _ := shown.(int64)
 	conversation := rules.ServeKeeper(before)
 	conversation.Before5 = before5(pipe)
-	code, err := (&talk{account: a, pipe: pipe, party: conversation}).serve(ctx)
+	code, err := (&talk{account: a, pipe: pipe, keeper: to, party: conversation}).serve(ctx)
 	if mark, more := conversation.Ahead(); code == 0 && err == nil && mark > before {
 		if a.shown.Store(to, mark); more {
 			a.depot.passer.passAhead(a)
@@ -115,21 +116,18 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 	a.mu.Unlock()
 	collector := rules.Collect(since, bulk)
 
-	t := &talk{account: a, pipe: pipe, party: collector, bulk: bulk}
+	t := &talk{account: a, pipe: pipe, keeper: from, party: collector, bulk: bulk}
 	defer t.enter()()
-	for {
-		if over, err := t.speak(ctx); err != nil {
-			return 0, err
-		} else if over {
-			break
-		}
-		in, err := t.read()
-		if err == nil {
-			err = t.take(ctx, in)
-		}
-		if err != nil {
-			return 0, err
-		}
+	if err := t.exchange(ctx, collector.Listed); err != nil {
+		return 0, err
+	}
+	repay, err := t.lenders().in.borrow(ctx, from, min(collector.Due(), wire.LineWindow))
+	if err != nil {
+		return 0, err
+	}
+	defer repay()
+	if err := t.exchange(ctx, collector.Over); err != nil {
+		return 0, err
 	}
 	cursor, code := collector.Result()
 	a.noteVisit(from, code)
@@ -147,4 +145,27 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 		a.eachTalk((*talk).wake)
 	}
 	return code, nil
+}
+
+// exchange speaks and reads in turn, until the visit is over or has come far enough.
+func (t *talk) exchange(ctx context.Context, enough func() bool) error {
+	for !t.hasReached(enough) {
+		if over, err := t.speak(ctx); over || err != nil {
+			return err
+		}
+		in, err := t.read()
+		if err == nil {
+			err = t.take(ctx, in)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *talk) hasReached(stage func() bool) bool {
+	t.account.mu.Lock()
+	defer t.account.mu.Unlock()
+	return stage()
 }

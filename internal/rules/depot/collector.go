@@ -33,6 +33,7 @@ type Collector struct {
 	listed   bool
 	withheld bool // the other keeper lists a parcel that is not here, and misses some of its bytes
 	wanted   []parcel.Entry
+	due      int64              // bytes of all that were, and of the chunks ahead
 	asked    []parcel.Entry     // whose parcels have yet to come
 	round    map[parcel.ID]bool // all that have been asked for with them
 	weight   int64              // of those that have come
@@ -57,6 +58,12 @@ func (c *Collector) Over() bool { return c.over && c.out == nil }
 // Awaited returns how many chunks are on their way. For one that has gone to Book.Enter,
 // the shell passes a Chunk with no Data to Receive.
 func (c *Collector) Awaited() int { return c.awaited }
+
+// Listed reports whether the other keeper's listing has come. Next has yet to ask for anything when it first does.
+func (c *Collector) Listed() bool { return c.listed }
+
+// Due returns about how many bytes the visit brings after that.
+func (c *Collector) Due() int64 { return c.due }
 
 // Result returns the code of the visit's Done, and if that is zero, the cursor for the next.
 func (c *Collector) Result() (parcel.Cursor, parcel.Code) { return c.cursor, c.code }
@@ -188,6 +195,12 @@ func (c *Collector) read(b *Book, l *parcel.Listing) {
 		c.fail(parcel.TooLarge)
 		return true
 	})
+	c.due = total
+	for _, id := range c.ahead {
+		if b.lacks(id) {
+			c.due += content.MaxChunk
+		}
+	}
 }
 
 // needs reports whether another keeper's copy of a parcel would add to the book.

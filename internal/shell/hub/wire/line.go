@@ -11,8 +11,8 @@ import (
 	"lockbox/internal/shell/link"
 )
 
-// lineWindow is how much a line may send that has not been read. It fills 450 Mbit/s at 150 ms.
-const lineWindow = 8 << 20
+// LineWindow is how much a line may send that has not been read. It fills 450 Mbit/s at 150 ms.
+const LineWindow = 8 << 20
 
 // A Line is to its user what a Pipe is, on a Trunk. One goroutine receives, and any may send.
 type Line struct {
@@ -45,7 +45,7 @@ func newSegment() *segment {
 // addLine is called with the lock.
 func (t *Trunk) addLine(number uint64) *Line {
 	l := &Line{
-		trunk: t, number: number, credit: lineWindow, ended: make(chan struct{}),
+		trunk: t, number: number, credit: LineWindow, ended: make(chan struct{}),
 		turn: make(chan struct{}, 1), arrived: make(chan struct{}, 1), credited: make(chan struct{}, 1),
 	}
 	t.lines[number], t.last = l, number
@@ -60,7 +60,7 @@ func (l *Line) end(err error) {
 
 // take keeps a segment, or a copy of a small one, and returns one that is free.
 func (l *Line) take(s *segment) (*segment, error) {
-	if l.unread += len(s.unread); len(s.unread) == 0 || l.unread+l.owed > lineWindow {
+	if l.unread += len(s.unread); len(s.unread) == 0 || l.unread+l.owed > LineWindow {
 		return nil, errTrunk
 	}
 	pace.Poke(l.arrived)
@@ -96,7 +96,7 @@ func (l lineReader) Read(b []byte) (int, error) {
 		}
 	}
 	l.unread, l.owed = l.unread-n, l.owed+n
-	if l.owed >= lineWindow/8 {
+	if l.owed >= LineWindow/8 {
 		t.enqueue(trunkCredit, l.number, binary.AppendUvarint(nil, uint64(l.owed)))
 		l.owed = 0
 		pace.Poke(t.due)

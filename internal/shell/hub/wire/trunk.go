@@ -196,7 +196,7 @@ func (t *Trunk) deliver(kind byte, number uint64, s *segment) (*segment, error) 
 		return l.take(s)
 	case kind == trunkCredit:
 		r := compact.NewReader(s.unread)
-		if l.credit += int(r.UpTo(uint64(lineWindow - l.credit))); r.Finish() != nil {
+		if l.credit += int(r.UpTo(uint64(LineWindow - l.credit))); r.Finish() != nil {
 			return nil, errTrunk
 		}
 		pace.Poke(l.credited)

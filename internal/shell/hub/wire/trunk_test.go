@@ -53,7 +53,7 @@ func newTrunkRig(t *testing.T) *trunkRig {
 func framesOf(seed byte) (frames [][]byte) {
 	source := rand.NewChaCha8([32]byte{seed})
 	sizes := rand.New(source)
-	for total := 0; total < lineWindow+lineWindow/4; {
+	for total := 0; total < LineWindow+LineWindow/4; {
 		frame := make([]byte, 1+sizes.IntN(1<<sizes.IntN(22)))
 		must.Get(source.Read(frame))
 		frames, total = append(frames, frame), total+len(frame)
@@ -131,7 +131,7 @@ func TestWhoeverWaitsHearsOfTheEnd(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				r, errs := newTrunkRig(t), make(chan error)
 				near := must.Get(r.Open())
-				go func() { errs <- near.Send(make([]byte, lineWindow)) }()
+				go func() { errs <- near.Send(make([]byte, LineWindow)) }()
 				go func() { _, err := near.Receive(nil); errs <- err }()
 				far := <-r.opened
 				synctest.Wait()
@@ -164,7 +164,7 @@ func FuzzTrunk(f *testing.F) {
 			for err := error(nil); err == nil; {
 				_, err = l.Receive(nil)
 			}
-			if l.credit > lineWindow {
+			if l.credit > LineWindow {
 				t.Fatalf("a line has a credit of %d", l.credit)
 			}
 		}
