@@ -51,6 +51,8 @@ func (s Shape) Floor(n int) time.Duration { return s.RTT + s.Jitter + s.Transfer
 type Line struct {
 	// Sleep replaces time.Sleep, whose grain is a millisecond.
 	Sleep func(time.Duration)
+	// Prompt has the caller deliver a packet that need not wait, which saves a goroutine. It is for a Line with one caller.
+	Prompt bool
 
 	mu    sync.Mutex
 	free  time.Time // when the last packet will have been sent
@@ -98,20 +100,29 @@ func (l *Line) Down(s Shape, size int, arrived time.Time, deliver func(time.Time
 }
 
 func (l *Line) pass(s Shape, size int, at time.Time, delay time.Duration, arrive func(time.Time)) {
+	if due, prompt := l.enqueue(s, size, at, delay, arrive); prompt {
+		arrive(due)
+	}
+}
+
+func (l *Line) enqueue(s Shape, size int, at time.Time, delay time.Duration, arrive func(time.Time)) (due time.Time, prompt bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	wait := max(l.free.Sub(at), 0)
 	if s.Mbit > 0 && wait > cmp.Or(s.Buffer, usualBuffer) {
-		return
+		return due, false
 	}
 	l.free = at.Add(wait + s.Transfer(size))
-	due := l.free.Add(delay)
+	due = l.free.Add(delay)
 	if n := len(l.queue); n > 0 && due.Before(l.queue[n-1].due) {
 		due = l.queue[n-1].due
+	} else if n == 0 && l.Prompt && time.Until(due) <= 0 {
+		return due, true
 	}
 	if l.queue = append(l.queue, packet{due, arrive}); len(l.queue) == 1 {
 		go l.run()
 	}
+	return due, false
 }
 
 // run keeps a packet in the queue until it is delivered, so that only one runs.

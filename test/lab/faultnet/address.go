@@ -5,7 +5,7 @@
 //
 // Each party has a made-up address in the IPv6 documentation range, so nothing
 // that it announces or dials can lead outside the run. A process has one real
-// port for all its parties. A datagram or a connection opens with the addresses of its
+// port for all its parties. A packet or a connection opens with the addresses of its
 // two ends, and since every process has the plan and the start time, each end
 // knows by itself when the two are cut apart.
 package faultnet
@@ -47,19 +47,25 @@ const port = 7000
 var prefix = netip.MustParsePrefix("2001:db8::/32")
 
 // Addr is the party's made-up address.
-func (p Party) Addr() net.Addr {
+func (p Party) Addr() net.Addr { return net.TCPAddrFromAddrPort(p.addrPort()) }
+
+func (p Party) addrPort() netip.AddrPort {
 	ip := prefix.Addr().As16()
 	binary.BigEndian.PutUint32(ip[4:], uint32(p.Circle))
 	binary.BigEndian.PutUint32(ip[12:], uint32(p.Slot))
-	return &net.TCPAddr{IP: ip[:], Port: port}
+	return netip.AddrPortFrom(netip.AddrFrom16(ip), port)
 }
 
 // ParseAddr reverses Addr.
 func ParseAddr(addr string) (Party, bool) {
-	parsed, err := netip.ParseAddrPort(addr)
-	ip := parsed.Addr().As16()
+	parsed, _ := netip.ParseAddrPort(addr) // After an error it is no party's.
+	return partyAt(parsed)
+}
+
+func partyAt(addr netip.AddrPort) (Party, bool) {
+	ip := addr.Addr().As16()
 	p := Party{int32(binary.BigEndian.Uint32(ip[4:])), int32(binary.BigEndian.Uint32(ip[12:]))}
-	return p, err == nil && prefix.Contains(parsed.Addr()) && parsed.Port() == port
+	return p, prefix.Contains(addr.Addr()) && addr.Port() == port
 }
 
 // preamble opens every real connection.

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/test/lab/plan"
+	"lockbox/test/wan"
 )
 
 // The tests give times only lower bounds, which a busy machine cannot break.
@@ -198,5 +199,26 @@ func TestDatagramsReachAMachineThatIsGivenByName(t *testing.T) {
 	defer time.AfterFunc(time.Minute, func() { _ = to.Close() }).Stop()
 	if n, _, err := to.ReadFrom(make([]byte, 16)); n != len("ping") {
 		t.Errorf("%d bytes came: %v", n, err)
+	}
+}
+
+func TestABurstOfDatagramsArrivesWholeAndInOrder(t *testing.T) {
+	w := newWorld(t, plan.Link{RTTMillis: 20})
+	from, err := w.host(0).ListenPacket("")
+	w.must(err)
+	to, err := w.host(1).ListenPacket("")
+	w.must(err)
+	defer time.AfterFunc(time.Minute, func() { _ = to.Close() }).Stop()
+	packet := func(i int) []byte { return bytes.Repeat([]byte{byte(i)}, wan.MaxDatagram-37*i) }
+	const count = 40 // They need several bundles.
+	for i := range count {
+		_, err := from.WriteTo(packet(i), to.LocalAddr())
+		w.must(err)
+	}
+	got := make([]byte, 2*wan.MaxDatagram)
+	for i := range count {
+		if n, _, err := to.ReadFrom(got); !bytes.Equal(got[:n], packet(i)) {
+			t.Fatalf("in place of packet %d came %d bytes of packet %d: %v", i, n, got[0], err)
+		}
 	}
 }

@@ -26,22 +26,23 @@ const (
 // Host is one party's network, from its start until it is killed. It
 // implements link.PacketNetwork.
 type Host struct {
-	sw       *Switch
-	party    Party
-	up, down pacer
-	// A Line keeps its packets in order, so a near peer cannot share one with a far peer.
-	upLines   sync.Map // a round trip to its *wan.Line
+	sw        *Switch
+	party     Party
+	up, down  pacer
 	upPackets pacer
 	downLine  wan.Line
 	frozen    atomic.Pointer[chan struct{}]
 
-	mu     sync.Mutex
-	conns  map[*conn]struct{}
-	allows func(peer Party, inbound bool) bool
+	mu      sync.Mutex
+	conns   map[*conn]struct{}
+	allows  func(peer Party, inbound bool) bool
+	lastDue map[time.Duration]time.Time // by round trip
 }
 
 // Host attaches a party.
-func (s *Switch) Host(p Party) *Host { return &Host{sw: s, party: p, conns: map[*conn]struct{}{}} }
+func (s *Switch) Host(p Party) *Host {
+	return &Host{sw: s, party: p, downLine: wan.Line{Prompt: true}, conns: map[*conn]struct{}{}, lastDue: map[time.Duration]time.Time{}}
+}
 
 // Listen listens at the party's own address, whatever address is asked for.
 func (h *Host) Listen(string) (net.Listener, error) {

@@ -2,58 +2,54 @@ package faultnet
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"time"
 
-	"lockbox/internal/base/must"
 	"lockbox/test/wan"
 )
 
 // longestQueue is how long a packet may wait for its turn before it is dropped.
 const longestQueue = 50 * time.Millisecond
 
-var preambleLen = binary.Size(preamble{})
-
 // ServePackets hands the datagrams that arrive on a real socket to their parties,
 // and sends theirs from it. Call it before any party listens.
 func (s *Switch) ServePackets(socket *net.UDPConn) error {
 	s.packets = socket
 	go func() {
-		buf := make([]byte, preambleLen+wan.MaxDatagram)
+		buf := make([]byte, bundleLen)
 		for {
 			n, err := socket.Read(buf)
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
-			var ends preamble
-			if _, err := binary.Decode(buf[:n], binary.BigEndian, &ends); err != nil {
-				continue
-			}
-			if found, listening := s.sockets.Load(ends.To); listening {
-				found.(packetConn).arrive(ends.From, bytes.Clone(buf[preambleLen:n]))
+			now := time.Now()
+			for a := range unbundle(bytes.Clone(buf[:n])) {
+				if found, listening := s.sockets.Load(a.To); listening {
+					found.(packetConn).arrive(a.From, a.data, now.Add(-a.late))
+				}
 			}
 		}
 	}()
 	return socket.SetReadBuffer(64 << 20) // the kernel grants what it may
 }
 
-// resolve looks up a process's address once. Its machine may be given by name.
-func (s *Switch) resolve(address string) (netip.AddrPort, error) {
-	if known, ok := s.resolved.Load(address); ok {
-		return known.(netip.AddrPort), nil
+// courierTo looks up a process's address once. Its machine may be given by name.
+func (s *Switch) courierTo(address string) (*courier, error) {
+	if known, ok := s.couriers.Load(address); ok {
+		return known.(*courier), nil
 	} else if address == "" {
-		return netip.AddrPort{}, errors.New("no process runs that party")
+		return nil, errors.New("no process runs that party")
 	}
 	found, err := net.ResolveUDPAddr("udp", address)
 	if err != nil {
-		return netip.AddrPort{}, err
+		return nil, err
 	}
 	to := netip.AddrPortFrom(found.AddrPort().Addr().Unmap(), found.AddrPort().Port())
-	s.resolved.Store(address, to)
-	return to, nil
+	c, _ := s.couriers.LoadOrStore(address, newCourier(s.packets, to))
+	return c.(*courier), nil
 }
 
 // A packetConn is a party's UDP socket, behind a link that acts on packets.
@@ -78,27 +74,34 @@ func (h *Host) sendPacket(data []byte, addr netip.AddrPort) {
 		h.waitThaw() // or it would go on pinging all night
 		return
 	}
-	peer, ok := ParseAddr(addr.String())
-	to, err := h.sw.resolve(h.sw.Locate(peer))
+	peer, ok := partyAt(addr)
+	to, err := h.sw.courierTo(h.sw.Locate(peer))
 	if !ok || err != nil || h.frozen.Load() != nil || !h.passes(peer) || h.upPackets.queue() > longestQueue {
 		return
 	}
-	packet := append(must.Get(binary.Append(make([]byte, 0, preambleLen+len(data)), binary.BigEndian, preamble{h.party, peer})), data...)
 	up, _ := h.caps()
 	link := h.sw.link(h.party, peer)
-	line, known := h.upLines.Load(link.RTT())
-	if !known {
-		line, _ = h.upLines.LoadOrStore(link.RTT(), new(wan.Line))
+	left := h.upPackets.reserve(up.Transfer(len(data) + wan.Headers))
+	due := h.inOrder(link.RTT(), left.Add((link.RTT()+rand.N(link.Jitter()+1))/2))
+	if rand.Float64() >= link.Loss { // A lost one has taken its turn.
+		to.post(preamble{h.party, peer}, data, due)
 	}
-	leaves := max(0, time.Until(h.upPackets.reserve(up.Transfer(len(data)+wan.Headers))))
-	line.(*wan.Line).Up(wan.Shape{RTT: link.RTT() + 2*leaves, Loss: link.Loss, Jitter: link.Jitter()}, len(data)+wan.Headers, func(time.Time) {
-		_, _ = h.sw.packets.WriteToUDPAddrPort(packet, to) // a failure is a lost packet
-	})
 }
 
-func (c packetConn) arrive(from Party, data []byte) {
+// inOrder holds a packet back until the last one with the same round trip is due. Jitter so
+// reorders nothing, and a near peer does not wait for a far one.
+func (h *Host) inOrder(rtt time.Duration, due time.Time) time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if due.After(h.lastDue[rtt]) {
+		h.lastDue[rtt] = due
+	}
+	return h.lastDue[rtt]
+}
+
+func (c packetConn) arrive(from Party, data []byte, at time.Time) {
 	_, down := c.host.caps()
-	c.host.downLine.Down(down, len(data)+wan.Headers, time.Now(), func(time.Time) {
+	c.host.downLine.Down(down, len(data)+wan.Headers, at, func(time.Time) {
 		if c.host.passes(from) {
 			c.Deliver(data, from.addrPort())
 		}
@@ -114,5 +117,3 @@ func (c packetConn) Close() error {
 	c.host.sw.sockets.CompareAndDelete(c.host.party, c)
 	return c.Socket.Close()
 }
-
-func (p Party) addrPort() netip.AddrPort { return p.Addr().(*net.TCPAddr).AddrPort() }

@@ -27,7 +27,7 @@ type Switch struct {
 
 	listeners sync.Map // Party to *listener
 	sockets   sync.Map // Party to packetConn
-	resolved  sync.Map // what Locate has returned, to netip.AddrPort
+	couriers  sync.Map // what Locate has returned, to *courier
 	packets   *net.UDPConn
 }
 
