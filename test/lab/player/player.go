@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"runtime/debug"
 	"sync"
 	"time"
 
@@ -26,6 +27,9 @@ const (
 	poll = 250 * time.Millisecond
 	// heavyAtOnce bounds the devices that are busy with setup or the final scan.
 	heavyAtOnce = 16
+	// gcPercent is for a process of devices, unless GOGC is set. A real device lets its heap grow by 48 MB between
+	// collections. At Go's own 100, each of these would have a hundredth of that, and collect a hundred times as often.
+	gcPercent = 300
 )
 
 type player struct {
@@ -161,6 +165,9 @@ func (p *player) takeTurn(ctx context.Context, work func() error) error {
 
 // playDevices runs the devices until the shard has their final state.
 func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serve func()) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	desk := &Desk{actors: map[faultnet.Party]*actor{}}
 	var actors []*actor
 	for _, party := range parties {
