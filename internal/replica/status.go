@@ -7,6 +7,7 @@ import (
 
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/deposit"
 	"lockbox/internal/rules/folder"
 )
 
@@ -18,35 +19,23 @@ const smallFile = 1 << 20
 
 // Status is a summary of the replica at one instant.
 type Status struct {
-	// State is CatchingUp, or what the log says of this device.
-	State  string
-	Epoch  circle.Epoch
-	Paused bool
-	Files  int
-	// Unsynced counts files with fewer than two copies. UnsyncedChanges counts
-	// deletions and directories too.
-	Unsynced, UnsyncedChanges int
-	// Deposited and DepositedChanges count those of them that are deposited.
-	Deposited, DepositedChanges int
-	// Arriving and ArrivingChanges count those of the rest that this device is storing as a second copy.
-	Arriving, ArrivingChanges int
-	Depot                     DepotStatus
-	Inventory                 InventoryStatus
-	Headway                   Headway
+	Standing
+	Exposure
+	Paused    bool
+	Files     int
+	Depot     DepotStatus
+	Inventory InventoryStatus
+	Headway   Headway
 	// TooLarge names the file among them, if any, of a Depot.Refusal of that type.
 	TooLarge []string
 	// Left has the removed devices that have left work in the depot.
 	Left []LeftWork
-	// Traces has one for each member of which this run has read a parcel.
-	Traces map[circle.DeviceID]Trace
 	// Incoming counts versions that online peers have and that are not here yet.
 	Incoming int
 	// Absent counts the files whose content is not all on this disk.
 	// Of those, AbsentThin have fewer than two copies and are not in Unsynced. Unheld have none.
 	// AbsentThin also counts the updates that wait for room here to get their second copy.
 	Absent, AbsentThin, Unheld int
-	// Damaged counts the current versions that were whole here, and are not.
-	Damaged int
 	// Lost counts the saves that were lost here before they were synced, until a sync or Verify
 	// has said so. Held counts the changes by others that wait for content which is not coming.
 	Lost, Held int
@@ -56,12 +45,9 @@ type Status struct {
 	Vanished int
 	// CacheSize is the Config's, and Stored the bytes of content on this disk.
 	CacheSize, Stored int64
-	StaleEnvelopes    int
 	Conflicts         int
 	// AwaitedSides has the sides of conflicts that cannot show yet.
 	AwaitedSides []folder.AwaitedSide
-	// Returning is set while the keys of an earlier tenure are still needed.
-	Returning bool
 	// Foreign has the index directories that this device did not write, or cannot open.
 	Foreign []string
 	// DiskFull says that nothing more can be fetched, and Refusing that nothing can be saved either.
@@ -80,8 +66,6 @@ type Status struct {
 	// Unshielded has the devices that have replaced more of their own versions than
 	// history has room to shield.
 	Unshielded []circle.DeviceID
-	// Outdated has the members that run a Lockbox too old to sync with this one.
-	Outdated []circle.DeviceID
 	// Unasked has the members that have yet to answer, while the device may lack something.
 	Unasked []circle.DeviceID
 	// AwaitsFolder says that a rescue has admitted the device, and nothing has filled it yet.
@@ -91,8 +75,35 @@ type Status struct {
 	BytesSent, BytesReceived int64
 	// Refused counts pushes turned away for naming another epoch.
 	Refused int64
+}
+
+// Standing is the part of Status that says where the device is among its members.
+type Standing struct {
+	// State is CatchingUp, or what the log says of this device.
+	State string
+	Epoch circle.Epoch
+	// Traces has one for each member of which this run has read a parcel.
+	Traces map[circle.DeviceID]Trace
+	// Damaged counts the current versions that were whole here, and are not.
+	Damaged        int
+	StaleEnvelopes int
+	// Returning is set while the keys of an earlier tenure are still needed.
+	Returning bool
+	// Outdated has the members that run a Lockbox too old to sync with this one.
+	Outdated []circle.DeviceID
 	// Peers has the members that are connected.
 	Peers []PeerStatus
+}
+
+// Exposure is the part that counts the work with fewer than two copies.
+type Exposure struct {
+	// Unsynced counts files with fewer than two copies. UnsyncedChanges counts
+	// deletions and directories too.
+	Unsynced, UnsyncedChanges int
+	// Deposited and DepositedChanges count those of them that are deposited.
+	Deposited, DepositedChanges int
+	// Arriving and ArrivingChanges count those of the rest that this device is storing as a second copy.
+	Arriving, ArrivingChanges int
 }
 
 // PeerStatus is what a connected member has said of itself.
@@ -124,49 +135,107 @@ func (r *Replica) Status() (s Status) {
 	return s
 }
 
-func (r *Replica) status() Status {
+// Standing is for those who follow every change of members or peers. It costs a tenth of Status.
+func (r *Replica) Standing() Standing {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
+	return r.standing()
+}
+
+func (r *Replica) standing() Standing {
+	a, c, h := &r.archive, &r.catchUp, r.holdings()
+	s := Standing{
+		State: CatchingUp, Epoch: r.log.Epoch(), Traces: maps.Clone(r.depot.traces), Peers: r.peerStatuses(),
+		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Outdated: r.outdatedMembers(),
+	}
+	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(h.Harmless()).Minus(c.Refetching()).Len()
+	s.Damaged += c.Forfeited(h).Len()
+	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
+		s.State = device.State.String()
+	}
+	return s
+}
+
+// Exposure is for those who follow every save. It also returns the Waiting and the Open of Status.Depot.
+func (r *Replica) Exposure() (x Exposure, waiting deposit.Backlog, open int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.catchUp.noticeSleep()
+	r.lookUntilLevel(func() {
+		e := r.exposed()
+		x, waiting, open = e.Exposure, r.backlog(e.waiting()), btoi(r.depot.taking() != nil)
+	})
+	return x, waiting, open
+}
+
+// exposed has the sets that an Exposure counts.
+type exposed struct {
+	Exposure
+	thin, deposited, arriving causal.Set
+	// borrowed has the thin files that are absent, and whose bytes some member has under another version.
+	borrowed causal.Set
+}
+
+func (e *exposed) waiting() causal.Set { return e.thin.Minus(e.deposited).Minus(e.arriving) }
+
+func (r *Replica) exposed() (e exposed) {
 	a := &r.archive
-	thin, incoming := a.unsynced(a.owed()).Minus(r.unconfirmedChanges()), r.wants.coming()
+	thin := a.unsynced(a.owed())
+	if len(thin) == 0 {
+		return e
+	}
 	gone, _ := r.book.Count(r.wants.damaged.Intersect(a.tree.Files).Minus(r.committer.undurable()))
-	thin = thin.Minus(gone) // They are not on this device either, and count as absent.
+	thin = thin.Minus(r.unconfirmedChanges()).Minus(gone) // Those gone are not on this device either, and count as absent.
+	e.Unsynced, e.UnsyncedChanges = thin.Intersect(a.tree.Files).Len(), thin.Len()
+	none, _ := r.book.Count(r.absentOf(thin))
+	for v := range a.tree.Each(causal.SetOf(none.Take(step)...)) {
+		if r.Holders(v) != nil { // Only the change is unsynced, and not the file's bytes.
+			e.borrowed.Add(v.Dot)
+			e.Unsynced--
+		} else if v.Role != folder.Edit { // It was made without the bytes, and nobody is known to have them.
+			e.Unsynced--
+			if len(r.book.Knowers(v.Dot)) > 1 {
+				thin.Remove(v.Dot)
+				e.UnsyncedChanges--
+			}
+		}
+	}
+	e.thin, e.deposited = thin, r.deposited(thin)
+	e.Deposited, e.DepositedChanges = min(e.Unsynced, e.deposited.Intersect(a.tree.Files).Len()), e.deposited.Len()
+	e.arriving = r.arriving(thin.Minus(e.deposited))
+	e.Arriving, e.ArrivingChanges = min(e.Unsynced-e.Deposited, e.arriving.Intersect(a.tree.Files).Len()), e.arriving.Len()
+	return e
+}
+
+// absentOf returns the files among some versions whose content is not all on this disk.
+func (r *Replica) absentOf(dots causal.Set) causal.Set {
+	return dots.Intersect(r.archive.tree.Files).Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
+}
+
+func (r *Replica) status() Status {
+	a, e := &r.archive, r.exposed()
+	thin, deposited, waiting, incoming := e.thin, e.deposited, e.waiting(), r.wants.coming()
 	for f := range r.peers.flows() {
 		incoming = incoming.Union(f.pulling.Lead).Union(f.unasked())
 	}
 	s := Status{
-		State: CatchingUp, Epoch: r.log.Epoch(), Paused: r.contact.Paused,
-		Unsynced: thin.Intersect(a.tree.Files).Len(), UnsyncedChanges: thin.Len(), Incoming: incoming.Len(),
+		Standing: r.standing(), Exposure: e.Exposure, Paused: r.contact.Paused, Incoming: incoming.Len(),
 		CacheSize: r.cfg.CacheSize, Stored: r.store.Chunks.Inventory().Size(),
-		StaleEnvelopes: r.rewrapper.stale(), Returning: r.attic.any(), Foreign: r.attic.foreign,
 		DiskFull: r.space.KnownFull() || r.wants.short() && !r.space.Fits(smallFile), Refusing: r.space.KnownFull(), PinsLost: r.pins.Lost(),
 		Starved:    r.catchUp.Starved && r.catchUp.ExpectsHeaders(),
-		Unshielded: r.historian.unshieldedDevices(), Outdated: r.outdatedMembers(),
+		Unshielded: r.historian.unshieldedDevices(), Foreign: r.attic.foreign,
 		LastHeard: r.peers.lastHeard, Refused: r.peers.refused,
 		BytesSent: r.sent.Load(), BytesReceived: r.received.Load(),
 	}
-	absent := a.tree.Files.Minus(r.book.Content).Minus(r.committer.undurable()).Minus(r.fence.Leaving())
+	absent := r.absentOf(a.tree.Files)
 	none, one := r.book.Count(absent)
-	for v := range a.tree.Each(causal.SetOf(none.Intersect(thin).Take(step)...)) {
-		if r.Holders(v) != nil { // Only the change is unsynced, and not the file's bytes.
-			none.Remove(v.Dot)
-			s.Unsynced--
-		} else if v.Role != folder.Edit { // It was made without the bytes, and nobody is known to have them.
-			if s.Unsynced--; len(r.book.Knowers(v.Dot)) > 1 {
-				thin.Remove(v.Dot)
-				s.UnsyncedChanges--
-			}
-		}
-	}
-	deposited := r.deposited(thin)
-	s.Deposited, s.DepositedChanges = min(s.Unsynced, deposited.Intersect(a.tree.Files).Len()), deposited.Len()
-	arriving := r.arriving(thin.Minus(deposited))
-	s.Arriving, s.ArrivingChanges = min(s.Unsynced-s.Deposited, arriving.Intersect(a.tree.Files).Len()), arriving.Len()
+	none = none.Minus(e.borrowed)
 	s.Depot, s.Left, s.TooLarge = r.depotStatus(), r.leftWork(), r.tooLarge(thin)
-	waiting := thin.Minus(deposited).Minus(arriving)
 	s.Depot.Waiting = r.backlog(waiting)
 	s.Depot.Differences = r.differencesAmong(thin.Minus(deposited))
 	s.Headway = Headway{r.sending(s.Depot.Waiting, waiting), r.fetching(incoming)}
 	s.Inventory = r.inventoryStatus()
-	s.Traces = maps.Clone(r.depot.traces)
 	s.Absent, s.AbsentThin, s.Unheld = absent.Len(), none.Union(one).Union(r.book.Stuck(absent)).Minus(thin).Len(), none.Minus(r.depot.offered()).Minus(r.leaning()).Len()
 	updates := r.unfitCurrent().Intersect(a.tree.Waiting)
 	// Only a fetch finds that one does not fit, and none has begun in this run if its holder is away.
@@ -193,15 +262,10 @@ func (r *Replica) status() Status {
 	s.Files, s.Conflicts = a.tree.Count()
 	s.AwaitedSides = a.tree.AwaitedSides()
 	s.Absent = min(s.Absent, s.Files) // Versions with the same bytes show as one file.
-	s.Damaged = r.wants.damaged.Minus(a.tree.Past).Minus(a.tree.Stubs).Minus(h.Harmless()).Minus(c.Refetching()).Len()
-	s.Damaged += c.Forfeited(h).Len()
 	if s.Vanished = r.vanished().Len(); c.Asking(h) {
 		s.Unasked = c.Unasked(h, nil)
 	}
-	if device, ok := r.log.Device(r.self); ok && (device.State != circle.Member || !c.CatchingUp(h) && !r.attic.unreturned()) {
-		s.State = device.State.String()
-	}
-	s.Peers, s.AwaitsFolder = r.peerStatuses(), c.AwaitsFolder(h)
+	s.AwaitsFolder = c.AwaitsFolder(h)
 	return s
 }
 

@@ -93,7 +93,7 @@ func (a *adopter) hear(data []byte) {
 
 // follow passes the choice on, and starts the network again if that has another hub. Every
 // part of the network is built around its hub, and a circle changes that a few times in its life.
-func (a *adopter) follow(s replica.Status) error {
+func (a *adopter) follow(s replica.Standing) error {
 	d, current := a.d, a.current.Load()
 	n := d.net.Load()
 	if n == nil || current == nil {
@@ -143,7 +143,7 @@ func newHerald(hub org.Hub) *herald {
 }
 
 // tell waits with each member until it has our log, which may have a new phrase.
-func (h *herald) tell(n *network, current *adoption.Adoption, s replica.Status) {
+func (h *herald) tell(n *network, current *adoption.Adoption, s replica.Standing) {
 	for _, p := range s.Peers {
 		if now := (telling{current, s.Epoch}); p.Agreed && p.Epoch == s.Epoch && n.mesh.Online(p.ID) {
 			if last, _ := h.told.Swap(p.ID, now); last != now {

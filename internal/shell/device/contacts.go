@@ -113,7 +113,7 @@ func (c *contacts) save(home disk.FS, last bool) error {
 
 // observe notes who is in touch now, and returns all that is known. The status
 // must be of that log. onHub says that a hub has the log on disk.
-func (c *contacts) observe(log *circle.Log, s replica.Status, links []mesh.Peer, onHub bool, now time.Time) map[string]contact {
+func (c *contacts) observe(log *circle.Log, s replica.Standing, links []mesh.Peer, onHub bool, now time.Time) map[string]contact {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	next := map[string]contact{hubContact: c.of[hubContact]}
@@ -193,7 +193,7 @@ func (c *contacts) hubHas(log *circle.Log) bool {
 }
 
 // observe brings the contacts up to date with a status.
-func (d *Device) observe(log *circle.Log, s replica.Status) map[string]contact {
+func (d *Device) observe(log *circle.Log, s replica.Standing) map[string]contact {
 	onHub := false
 	if hub := d.Hub(); hub != nil && hub.Connected() && !d.contacts.hubHas(log) {
 		ended, end := context.WithCancel(context.Background())

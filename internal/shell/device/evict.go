@@ -63,7 +63,7 @@ func (o *Owner) PlanLoss(ctx context.Context, target circle.DeviceID, since time
 	confirmed := o.logIsConfirmed(ctx)
 	s := o.d.Status()
 	p := EvictionPlan{Hub: s.HubConnected, LastWrite: o.lastWrite(target)}
-	if p.Ignored = o.d.observe(s.Log, s.Status)[target.String()].Ignored; target == o.d.id {
+	if p.Ignored = o.d.observe(s.Log, s.Standing)[target.String()].Ignored; target == o.d.id {
 		p.Ignored = s.Ignored
 	}
 	var known bool
@@ -284,7 +284,7 @@ func (d *Device) awaitRewrapped(ctx context.Context) error {
 	err := d.await(ctx, func() bool {
 		s := d.Status()
 		behind := func(p replica.PeerStatus) bool { return s.Log.Live(p.ID) && (p.Epoch != s.Epoch || !p.Rewrapped) }
-		return !s.Log.Live(d.id) || rewrapped(s.Status, s.Epoch) && !slices.ContainsFunc(s.Peers, behind) && !d.owner.reconnecting(s)
+		return !s.Log.Live(d.id) || rewrapped(s.Standing, s.Epoch) && !slices.ContainsFunc(s.Peers, behind) && !d.owner.reconnecting(s)
 	})
 	if err == nil && !d.Log().Live(d.id) {
 		return replica.ErrRemoved

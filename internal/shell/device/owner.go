@@ -209,7 +209,7 @@ func (o *Owner) spread(ctx context.Context) Change {
 		return !waiting
 	})
 	c.Hub = <-onHub
-	o.d.observe(o.d.replicaStatus())
+	o.d.observe(o.d.standing())
 	return c
 }
 

@@ -115,7 +115,7 @@ func (o *Owner) phraseDrafter(log *circle.Log, by signer.Authority) (func(next o
 		_, owner, err := o.authority(log, by)
 		return func(next org.Key) (*circle.Draft, error) { return log.Phrase(next, o.d.id, owner) }, err
 	}
-	known := o.d.observe(o.d.replicaStatus())
+	known := o.d.observe(o.d.standing())
 	for _, m := range log.Members() {
 		if m.ID != o.d.id && !known[m.ID.String()].Upgraded {
 			return nil, fmt.Errorf("%s %w", text.Safe(log.Label(m.ID)), ErrMayBeOld)

@@ -61,7 +61,7 @@ type Other struct {
 func (d *Device) Safety() Safety {
 	s, now := Safety{Status: d.Status(), Cloned: d.cloned()}, d.home.Now()
 	s.Drafts, s.DraftFailure = d.drafts.Unsaved()
-	known := d.observe(s.Log, s.Status.Status)
+	known := d.observe(s.Log, s.Standing)
 	var told []circle.RecordID
 	for _, k := range known {
 		told = append(told, k.Heads...)

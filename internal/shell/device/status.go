@@ -32,7 +32,7 @@ type Status struct {
 // synced, so it is not for polling while writes are under way.
 func (d *Device) Status() Status {
 	s := Status{Device: d.id, Name: d.name, Ignored: d.ignored.Count()}
-	s.Log, s.Status = d.replicaStatus()
+	s.Log, s.Status = withLog(d, d.replica.Status)
 	word, list := d.keepersWord()
 	s.Rescue = readiness(s.Log, word, list)
 	s.Rescue.CutShort = d.rescueCutShort(s.Log)
@@ -44,10 +44,12 @@ func (d *Device) Status() Status {
 	return s
 }
 
-// replicaStatus returns the replica's status, and the log whose epoch it has.
-func (d *Device) replicaStatus() (log *circle.Log, s replica.Status) {
+func (d *Device) standing() (*circle.Log, replica.Standing) { return withLog(d, d.replica.Standing) }
+
+// withLog returns what the replica says, and the log whose epoch that has.
+func withLog[T any](d *Device, ask func() T) (log *circle.Log, s T) {
 	for log == nil || log != d.Log() {
-		log, s = d.Log(), d.replica.Status()
+		log, s = d.Log(), ask()
 	}
 	return log, s
 }
@@ -82,7 +84,7 @@ type Info struct {
 // Devices returns every device in the log, members first and then by name. A standby is none.
 func (d *Device) Devices() []Info {
 	log, online := d.Log(), d.connected()
-	known := d.observe(d.replicaStatus())
+	known := d.observe(d.standing())
 	var all []Info
 	for _, dev := range log.Machines() {
 		all = append(all, Info{dev, dev.ID == d.id || slices.Contains(online, dev.ID), dev.ID == d.id, known[dev.ID.String()].Heard})

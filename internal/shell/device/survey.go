@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lockbox/internal/base/lane"
-	"lockbox/internal/replica"
 	"lockbox/internal/rules/causal"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -49,11 +48,10 @@ func evicted(log *circle.Log) (ids []circle.DeviceID) {
 // if the device cannot say yet.
 func (s *surveyor) folder(last *view) *news.Folder {
 	d := s.d
-	status := d.replica.Status()
-	if status.State != circle.Member.String() {
+	if d.replica.Standing().State != circle.Member.String() {
 		return nil
 	}
-	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0, Waiting: d.waiting(status)}
+	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0, Waiting: d.Waiting()}
 	var files causal.Set
 	var copies int
 	if d.replica.ViewFor(lane.Bulk, func(t *folder.Tree) {
@@ -79,14 +77,13 @@ func (s *surveyor) folder(last *view) *news.Folder {
 }
 
 // Waiting returns the work that is neither synced nor deposited.
-func (d *Device) Waiting() news.Waiting { return d.waiting(d.replica.Status()) }
-
-func (d *Device) waiting(s replica.Status) news.Waiting {
+func (d *Device) Waiting() news.Waiting {
 	if len(d.Log().Members()) <= 1 {
 		return news.Waiting{}
 	}
+	s, waiting, depots := d.replica.Exposure()
 	changes := s.UnsyncedChanges - s.DepositedChanges - s.ArrivingChanges
-	return news.Waiting{Changes: changes, Since: s.Depot.Waiting.Since, CutOff: len(d.Online()) == 0 && s.Depot.Open == 0}
+	return news.Waiting{Changes: changes, Since: waiting.Since, CutOff: depots == 0 && len(d.Online()) == 0}
 }
 
 func (s *surveyor) addChanges(f *news.Folder, dots causal.Set, describe func(*folder.Tree, causal.Dot) (folder.Alteration, bool)) error {

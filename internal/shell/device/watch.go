@@ -16,7 +16,7 @@ import (
 // idle device notices at the mesh's next tick that its disk has gone, and a busy
 // one at its next fsync, before it acknowledges anything.
 func (d *Device) watch(stillThere func() error) error {
-	var logged replica.Status
+	var logged replica.Standing
 	var outdated []circle.DeviceID
 	var damaged int
 	for ticked := false; ; {
@@ -24,7 +24,7 @@ func (d *Device) watch(stillThere func() error) error {
 		if err := d.replica.Err(); err != nil {
 			return errors.Join(err, stillThere(), d.disconnect())
 		}
-		log, status := d.replicaStatus()
+		log, status := d.standing()
 		d.latch.notice(log)
 		d.observe(log, status)
 		if status.Epoch != logged.Epoch {
@@ -65,7 +65,7 @@ func (d *Device) watch(stillThere func() error) error {
 			}
 			ticked = true
 		case <-d.ctx.Done():
-			d.observe(d.replicaStatus())
+			d.observe(d.standing())
 			d.saveContacts()
 			return nil
 		}
@@ -75,7 +75,7 @@ func (d *Device) watch(stillThere func() error) error {
 // retireKeys erases each key that has done its last job: a returning device's
 // old ones once its store is rewrapped, and the signing key of one that has
 // left once the leave is durable elsewhere.
-func (d *Device) retireKeys(status replica.Status) error {
+func (d *Device) retireKeys(status replica.Standing) error {
 	d.saving.Lock()
 	unlock := sync.OnceFunc(d.saving.Unlock)
 	defer unlock()
