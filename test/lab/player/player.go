@@ -30,6 +30,8 @@ const (
 	// gcPercent is for a process of devices, unless GOGC is set. A real device lets its heap grow by 48 MB between
 	// collections. At Go's own 100, each of these would have a hundredth of that, and collect a hundred times as often.
 	gcPercent = 300
+	// mostHuge bounds the heap that is in huge pages, which is otherwise one for each device.
+	mostHuge = 2 << 30
 )
 
 type player struct {
@@ -168,6 +170,7 @@ func (p *player) playDevices(ctx context.Context, parties []faultnet.Party, serv
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)
 	}
+	useHugePages(min(len(parties)<<21, mostHuge))
 	desk := &Desk{actors: map[faultnet.Party]*actor{}}
 	var actors []*actor
 	for _, party := range parties {

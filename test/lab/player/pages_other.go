@@ -1,0 +1,5 @@
+//go:build !linux
+
+package player
+
+func useHugePages(int) {}
