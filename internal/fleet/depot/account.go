@@ -38,6 +38,7 @@ type account struct {
 	setBack    atomic.Bool                // it has lost or refused something in this run
 	collecting atomic.Bool                // from another keeper, in bulk
 	unpassed   atomic.Int64               // bytes of members' chunks since the other keepers were last offered any
+	allowed    atomic.Int64               // its quota, as the hub last gave it
 	namedBy    sync.Map                   // the hubs that held something of it when they were asked
 	latest     atomic.Pointer[circle.Log] // as Changed last said
 	shown      sync.Map                   // for each keeper, the mark of rules.ServeKeeper

@@ -112,11 +112,12 @@ func (d *Depot) Miss(silent map[org.Key]bool) {
 		others, _ := d.hub.Keepers(a.id)
 		if len(others) >= 2 && !slices.ContainsFunc(others, func(k org.Key) bool { return !silent[k] }) {
 			a.cutOff.Store(true)
+			a.eachTalk((*talk).wake)
 		}
 		a.mu.Lock()
 		a.reckon(others)
 		a.mu.Unlock()
-		a.eachTalk((*talk).wake)
+		a.eachPoll(func(*poll) {}) // It may await a keeper that is now silent.
 		if a.served() && a.behind() {
 			d.passer.refill(a)
 		}

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 )
 
@@ -85,46 +84,6 @@ func (p *passer) stop() {
 	p.cancel()
 	p.mu.Unlock()
 	p.workers.Wait()
-}
-
-// Meet says that another hub has come into reach, and may have lost anything meanwhile.
-func (d *Depot) Meet(hub org.Key) {
-	p := &d.passer
-	for _, a := range d.accounts() {
-		if others, _ := d.hub.Keepers(a.id); slices.Contains(others, hub) && !a.empty.Load() {
-			a.shown.Delete(hub)
-			p.mu.Lock()
-			delete(p.passed[a], hub)
-			p.order(routeKey{hub: hub, bulk: true}, a, 0)
-			p.mu.Unlock()
-		}
-	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.prepareTrunk(hub)
-	for _, r := range p.routes {
-		if r.hub == hub {
-			pace.Poke(r.met)
-		}
-	}
-}
-
-// Regroup says that circles' keepers or their quota may have changed.
-func (d *Depot) Regroup() {
-	for _, a := range d.accounts() {
-		_, keeps := d.hub.Keepers(a.id)
-		if !keeps && a.whole.Load() { // It misses deposits from now on, and may be made a keeper again.
-			a.mu.Lock()
-			a.doubt()
-			a.refilled.Store(false)
-			a.mu.Unlock()
-		}
-		a.eachTalk(func(t *talk) {
-			if t.wake(); !keeps && !t.withKeeper() {
-				t.pipe.Close()
-			}
-		})
-	}
 }
 
 // passAhead offers the chunks whose parcel has yet to come.

@@ -35,6 +35,7 @@ func (a *account) follow() {
 	a.tally(b.Used(), b.Owed())
 	log := d.hub.Log(a.id)
 	allowed := d.hub.Quota(log)
+	a.noteQuota(allowed)
 	quota := allowed
 	b.Headroom, b.Elsewhere = 0, 0
 	b.Inventories, b.Closed = d.hub.Inventories(log)

@@ -42,9 +42,7 @@ func (h depotHost) CaughtUp(ctx context.Context, id circle.ID) bool {
 }
 
 func (h depotHost) Keepers(id circle.ID) (others []org.Key, self bool) {
-	r := h.store.open(id)
-	defer h.store.release(r)
-	pl := r.placement()
+	pl := h.store.placement(id)
 	for _, place := range keepers.First(pl.order) {
 		if l := pl.links[place]; l != nil {
 			others = append(others, l.hub.Key)
@@ -155,24 +153,29 @@ func (h depotHost) serveHub(ctx context.Context, c *wire.Conn, key org.Key) {
 
 // follow tells the depot of each new list, quota, connection to a hub and silence of one, until ctx ends.
 func (h depotHost) follow(ctx context.Context) {
-	var ro *roster
-	silent := map[org.Key]bool{}
-	quotas, met := h.register.QuotaChanges(), map[*peerLink]*wire.Caller{}
+	ro, quotas := h.peers.roster.Load(), h.register.QuotaChanges()
+	silent, met := map[org.Key]bool{}, map[org.Key]*wire.Caller{}
 	for pace.Sleep(ctx, lookEvery) {
-		changed := false
-		if latest := h.peers.roster.Load(); latest != ro || quotas != h.register.QuotaChanges() {
-			changed = ro != nil && latest != ro
-			ro, quotas = latest, h.register.QuotaChanges()
-			clear(met)
-			h.depot.Regroup()
+		before := ro
+		ro = h.peers.roster.Load()
+		changed := ro != before
+		if changed {
+			h.depot.Regroup(func(id circle.ID) bool { return h.store.placement(id).movedSince(before) })
 		}
+		if latest := h.register.QuotaChanges(); latest != quotas {
+			quotas = latest
+			h.depot.Requote()
+		}
+		var newcomers []org.Key
 		for l := range ro.others {
 			heard := l.heard()
 			changed, silent[l.hub.Key] = changed || heard == silent[l.hub.Key], !heard
-			if c := l.out.Load(); c != nil && c != met[l] {
-				met[l] = c
-				h.depot.Meet(l.hub.Key)
+			if c := l.out.Load(); c != nil && c != met[l.hub.Key] {
+				met[l.hub.Key], newcomers = c, append(newcomers, l.hub.Key)
 			}
+		}
+		if newcomers != nil {
+			h.depot.Meet(newcomers)
 		}
 		if changed {
 			h.depot.Miss(silent)

@@ -122,6 +122,10 @@ func (p *peers) follow() *roster {
 		}
 		delete(left, hub)
 	}
+	if old != nil {
+		ro.number = old.number + 1
+		old.next.Store(ro)
+	}
 	p.roster.Store(ro)
 	for _, l := range left {
 		l.stop()

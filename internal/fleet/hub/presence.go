@@ -164,14 +164,23 @@ func (s *store) forget(via *wire.Conn, heard time.Time) {
 
 // regroup registers afresh as hubs come and go, until ctx ends.
 func (p *peers) regroup(ctx context.Context) {
+	var earlier *roster
+	var known []*wire.Caller
 	for {
-		changed := p.watch()
-		for r := range p.store.all {
-			r.mu.Lock()
-			r.register(false)
-			r.introduce()
-			r.mu.Unlock()
+		changed, ro := p.watch(), p.roster.Load()
+		var callers []*wire.Caller
+		for l := range ro.others {
+			callers = append(callers, l.out.Load())
 		}
+		if ro != earlier || !slices.Equal(callers, known) {
+			for r := range p.store.all {
+				r.mu.Lock()
+				r.register(false)
+				r.introduce()
+				r.mu.Unlock()
+			}
+		}
+		earlier, known = ro, callers
 		pace.Sleep(ctx, regroupPause)
 		select {
 		case <-changed:

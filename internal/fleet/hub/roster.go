@@ -2,6 +2,7 @@ package hub
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"lockbox/internal/rules/circle"
@@ -10,13 +11,15 @@ import (
 	"lockbox/internal/shell/hub/dossier"
 )
 
-// A roster is the listed hubs, with this hub's links to them. It is immutable,
-// and is replaced when a hub is added, removed, or given a new key or site.
+// A roster is the listed hubs, with this hub's links to them. It is
+// replaced when a hub is added, removed, or given a new key or site.
 type roster struct {
 	list   *org.HubList
 	digest dossier.Digest
-	links  []*peerLink // by place in the list; nil in this hub's own
-	owed   time.Time   // when the promises from before it end
+	links  []*peerLink            // by place in the list; nil in this hub's own
+	owed   time.Time              // when the promises from before it end
+	number int                    // counts those before it in this run
+	next   atomic.Pointer[roster] // set before it is replaced
 }
 
 // link returns the link with the hub that has a key, or nil.
@@ -50,10 +53,38 @@ func (ro *roster) others(yield func(*peerLink) bool) {
 type placement struct {
 	*roster
 	order []uint8
+	since int // the number of a roster from which on the keepers have been the same
 }
 
 func (ro *roster) place(id circle.ID) *placement {
-	return &placement{ro, keepers.Order(ro.list, id)}
+	return &placement{ro, keepers.Order(ro.list, id), ro.number}
+}
+
+// follow returns the circle's placement in a later roster.
+func (pl *placement) follow(to *roster, id circle.ID) *placement {
+	for pl.number < to.number {
+		next := pl.next.Load().place(id)
+		same := func(before, after uint8) bool { return pl.links[before] == next.links[after] }
+		if slices.EqualFunc(keepers.First(pl.order), keepers.First(next.order), same) {
+			next.since = pl.since
+		}
+		pl = next
+	}
+	return pl
+}
+
+// movedSince reports whether the circle may have had other keepers under an earlier roster, or any since.
+func (pl *placement) movedSince(earlier *roster) bool { return pl.since > earlier.number }
+
+// hasLost reports whether a hub has been removed or given a new key between an earlier roster and this one.
+func (ro *roster) hasLost(earlier *roster) bool {
+	for ; earlier != ro; earlier = earlier.next.Load() {
+		next := earlier.next.Load().list
+		if slices.ContainsFunc(earlier.list.Hubs, func(h org.Hub) bool { return !next.IsHub(h.Key) }) {
+			return true
+		}
+	}
+	return false
 }
 
 // keeps reports whether the hub at the end of a link is a keeper. A nil link
@@ -76,9 +107,22 @@ func (pl *placement) team(reachable func(*peerLink) bool) (links []*peerLink) {
 // placement returns the room's order of today's hubs.
 func (r *room) placement() *placement {
 	ro, pl := r.store.peers.roster.Load(), r.placed.Load()
-	if pl == nil || pl.roster != ro {
+	switch {
+	case pl == nil:
 		pl = ro.place(r.id)
-		r.placed.Store(pl)
+	case pl.number < ro.number:
+		pl = pl.follow(ro, r.id)
+	default:
+		return pl
 	}
+	r.placed.Store(pl)
 	return pl
+}
+
+// placement is the room's, for a circle that may have none.
+func (s *store) placement(id circle.ID) *placement {
+	if r := s.find(id); r != nil {
+		return r.placement()
+	}
+	return s.peers.roster.Load().place(id)
 }

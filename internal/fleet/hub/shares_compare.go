@@ -15,7 +15,14 @@ import (
 )
 
 // An occasion is why pieces are looked at: some hubs have connected or, if met is nil, anything may have changed.
-type occasion struct{ met []*peerLink }
+type occasion struct {
+	met []*peerLink
+	// If since is not nil, nothing has changed but that hubs have been added or given sites after it.
+	since *roster
+}
+
+// spares reports whether nothing has changed for a circle's keepers.
+func (o occasion) spares(pl *placement) bool { return o.since != nil && !pl.movedSince(o.since) }
 
 func (o occasion) names(l *peerLink) bool {
 	return l != nil && (o.met == nil || slices.Contains(o.met, l))
@@ -70,6 +77,8 @@ func (s *shares) standing(o occasion, home share.Home) (held wire.Testimony, wit
 	pl := r.placement()
 	if _, unmended := s.unmended.Load(home); unmended || !pl.keeps(nil) {
 		return held, nil, !o.touches(pl, home)
+	} else if o.spares(pl) {
+		return held, nil, true
 	}
 	for _, place := range keepers.First(pl.order) {
 		if l := pl.links[place]; o.names(l) {

@@ -104,3 +104,23 @@ func TestAPieceIsMendedAfterAStallThatBreaksNoLink(t *testing.T) {
 		g.expectOpens(true)
 	})
 }
+
+func TestAListThatMovesNoCircleHasNoPieceCompared(t *testing.T) {
+	hubtest.Run(t, 4, func(t *testing.T, o *hubtest.Org) {
+		g := guard(t, o, o.Circle("ann", "laptop")...)
+		g.Guarded.Store(true)
+		o.Start(g.Device)
+		reads := func() (n int) {
+			o.Pass(time.Minute)
+			for _, h := range o.Hubs {
+				n += counted(o, h, "piece_reads_total")
+			}
+			return n
+		}
+		before := reads()
+		o.Check(o.Admin.Operator.SetSite(t.Context(), o.Hubs[0].Addr, "north"))
+		if n := reads() - before; n > 2*keepers.Count { // The admin asks for them before and after.
+			t.Errorf("the hubs have read %d files", n)
+		}
+	})
+}

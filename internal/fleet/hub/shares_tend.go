@@ -144,34 +144,39 @@ func (s *shares) advise(ctx context.Context, d *session) {
 	}
 }
 
-// follow calls act until ctx ends. It names the hubs that have connected, unless the hub has just
-// started, the policy or the list has changed, the disk has proved to be rolled back, or an hour has passed.
+// follow calls act until ctx ends. It says what has changed, unless the hub has just started, a policy
+// has changed, a hub has left the list, the disk has proved to be rolled back, or an hour has passed.
 func (s *shares) follow(ctx context.Context, act func(context.Context, occasion)) {
 	type basis struct {
 		policy, bounded, rescuing *org.Notice
-		roster                    *roster
 		era                       int64
 	}
 	var before basis
+	var earlier *roster
 	var known []*wire.Caller
 	for last := (time.Time{}); pace.Sleep(ctx, lookEvery); {
-		current := basis{s.register.Policy(), s.register.Bounded(), s.register.Rescuing(), s.peers.roster.Load(), s.marks.Era()}
+		current := basis{s.register.Policy(), s.register.Bounded(), s.register.Rescuing(), s.marks.Era()}
+		ro := s.peers.roster.Load()
 		var met []*peerLink
 		var callers []*wire.Caller
-		for l := range current.roster.others {
+		for l := range ro.others {
 			if c := l.out.Load(); c != nil {
 				if callers = append(callers, c); !slices.Contains(known, c) {
 					met = append(met, l)
 				}
 			}
 		}
-		if current != before || time.Since(last) > sweepEvery {
+		if current != before || time.Since(last) > sweepEvery || ro.hasLost(earlier) {
 			act(ctx, occasion{})
-			last = time.Now()
-		} else if met != nil {
-			act(ctx, occasion{met})
+			last, earlier, met = time.Now(), ro, nil
 		}
-		before, known = current, callers
+		if ro != earlier {
+			act(ctx, occasion{since: earlier})
+		}
+		if met != nil {
+			act(ctx, occasion{met: met})
+		}
+		before, earlier, known = current, ro, callers
 	}
 }
 
@@ -182,6 +187,9 @@ func (s *shares) adviseAll(ctx context.Context, o occasion) {
 	advise := func(d *session) { devices.Go(func() error { s.advise(ctx, d); return nil }) }
 	guarded := map[share.Home]*session{}
 	for r := range s.store.all {
+		if o.spares(r.placement()) {
+			continue
+		}
 		if (o.met == nil || r.briefing.keeperAway.Load()) && len(s.audience(r)) > 0 {
 			devices.Go(func() error { s.followStandbys(ctx, r); return nil })
 		}
