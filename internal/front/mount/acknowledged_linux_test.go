@@ -189,3 +189,33 @@ func TestStatusCountsAWriteThroughAMapping(t *testing.T) {
 		t.Errorf("it says %q", s.Verdict)
 	}
 }
+
+func TestWhatASyncHasSavedOfAFileOutlastsItsFailedWrite(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	for _, name := range []string{"new", "old"} {
+		a := onSmallDisk(t)
+		a.write("old", "whole")
+		program := a.start(`exec python3 -uc '
+import os, sys
+f = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+os.write(f, b"confirmed")
+input("written\n")
+try: os.write(f, os.urandom(100000))
+except OSError: input("full\n")
+try: os.close(f)
+except OSError: pass' "$1"`, name)
+		program.await("written")
+		a.Run("sync", "--wait", "saved")
+		a.sh(`ls`) // The kernel keeps a listing, which leaves the copy out.
+		a.fill()
+		fmt.Fprintln(program.in)
+		program.await("full")
+		must(t, unix.Mount("", a.Home, "", unix.MS_REMOUNT, "size=200m"))
+		fmt.Fprintln(program.in)
+		program.finish()
+		a.sh(`timeout 120 sh -c 'until ls | grep -q unfinished; do sleep 0.02; done'`) // The kernel ends the handle after close returns.
+		a.Run("sync", "--wait", "saved")
+		a.expectOutput(`cat old `+name+`\ \(unfinished*`, "wholeconfirmed")
+	}
+}

@@ -199,6 +199,16 @@ func (sv *saver) dropHalf(f *openFile) {
 	}
 }
 
+// leaveHalf makes f's half a file like any other, since f will never be saved, and a sync may have confirmed that much.
+// It is called with both locks.
+func (sv *saver) leaveHalf(f *openFile) {
+	h := f.half
+	f.half = nil
+	if h != nil && h.dir != nil {
+		sv.notices.changed(h.at.dir, h.at.name)
+	}
+}
+
 // halvesIn returns the names of those in a directory. Listings here leave them out, since programs see the files themselves.
 func (t *table) halvesIn(dir *node) map[string]bool {
 	names := map[string]bool{}
