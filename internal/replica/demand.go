@@ -119,12 +119,17 @@ func (l *Lease) await(id content.ChunkID) (again bool, err error) {
 	if !d.Refused {
 		return true, nil
 	}
-	err = r.clock.Await(l.ctx, func() (bool, error) {
+	return r.awaitSupplier(l.ctx, flows)
+}
+
+// awaitSupplier waits for a member or a depot that is about to be in reach. It reports whether one has come since the count of flows was taken.
+func (r *Replica) awaitSupplier(ctx context.Context, flows int) (again bool, err error) {
+	err = r.clock.Await(ctx, func() (bool, error) {
 		if r.wants.patience.enders > 0 {
 			return true, ErrLocking
 		}
 		again = r.wants.flows > flows
-		return again || !r.wants.reconnecting() && (r.depot.open() != nil || !r.awaitsDepot(0)), nil
+		return again || !r.wants.reconnecting() && !r.peers.clearing() && (r.depot.open() != nil || !r.awaitsDepot(0)), nil
 	})
 	return again, err
 }
@@ -232,6 +237,17 @@ func (w *wants) reconnecting() bool {
 		back := func(s *Session) bool { return s.peer == p.ID && (s.flow != nil || s.paused()) }
 		if r.cfg.Now().Before(until) && !slices.ContainsFunc(r.peers.sessions, back) && r.health.usable() == nil && !r.contact.Paused {
 			r.clock.SignalAt(until)
+			return true
+		}
+	}
+	return false
+}
+
+// clearing reports whether a member has connected, and one of the two is still asking whether it has missed an eviction.
+func (p *peers) clearing() bool {
+	for _, s := range p.sessions {
+		if until := s.began.Add(heldTime); s.held() && !s.paused() && !s.r.contact.Paused && s.r.cfg.Now().Before(until) {
+			s.r.clock.SignalAt(until)
 			return true
 		}
 	}

@@ -114,14 +114,17 @@ func (r *Replica) TakeLeft(ctx context.Context, id circle.DeviceID, before time.
 // take returns once all that can take effect has. partial says that another keeper may have more.
 func (x *recovery) take(ctx context.Context) (partial bool, err error) {
 	r := x.r
-	err = r.openLeft(ctx, x.of, func(l *legacy) {
-		x.legacy, x.unshown = l, nil
-		x.admit()
-		partial = r.depot.awaitsKeepers()
+	err = acrossSessions(func() error {
+		err := r.openLeft(ctx, x.of, func(l *legacy) {
+			x.legacy, x.unshown = l, nil
+			x.admit()
+			partial = r.depot.awaitsKeepers()
+		})
+		if err != nil {
+			return err
+		}
+		return r.clock.Await(ctx, x.fetched)
 	})
-	if err == nil {
-		err = r.clock.Await(ctx, x.fetched)
-	}
 	if err == nil {
 		err = r.clock.Await(ctx, x.shown)
 	}
@@ -201,7 +204,7 @@ func (x *recovery) fetched() (bool, error) {
 	case len(lacking) == 0 && durable:
 		return true, nil
 	case s.closed:
-		return true, cmp.Or(r.health.usable(), r.pausedErr(), ErrNoDepot)
+		return true, r.whyEnded()
 	case r.space.Full() || len(lacking) > 0 && r.wants.Unfit.Includes(lacking):
 		return true, errNoRoom
 	case durable && s.failed.Union(r.wants.Unfit).Union(bare).Includes(lacking):
@@ -246,6 +249,16 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 	} else if carried.refusal != nil {
 		return 0, carried.refusal
 	}
+	err = acrossSessions(func() error {
+		dropped, err := r.discard(ctx, id)
+		changes = max(changes, dropped)
+		return err
+	})
+	return changes, err
+}
+
+// discard returns once the depot has dropped all that it lists of a removed device's.
+func (r *Replica) discard(ctx context.Context, id circle.DeviceID) (changes int, err error) {
 	var discarded []*deposit.Item
 	var session *DepotSession
 	var failure error
@@ -264,7 +277,7 @@ func (r *Replica) DiscardLeft(ctx context.Context, id circle.DeviceID) (changes 
 		if !slices.ContainsFunc(discarded, func(it *deposit.Item) bool { return !it.Gone }) {
 			return true, nil
 		} else if session.closed {
-			return true, cmp.Or(r.pausedErr(), ErrNoDepot)
+			return true, r.whyEnded()
 		}
 		return false, nil
 	})

@@ -48,6 +48,7 @@ type Session struct {
 	cleared bool // the device has asked for a newer log since it was last out of contact
 	member  bool
 	visit   *visit // nil while both ends are members
+	began   time.Time
 	heard   time.Time
 	levelAt time.Time // when the peer's summary was found equal to ours
 
@@ -109,7 +110,7 @@ func (r *Replica) Connect(peer circle.DeviceID, link Link) *Session {
 		r.catchUp.noteReached()
 	}
 	p, now := &r.peers, r.cfg.Now()
-	s := &Session{r: r, peer: peer, link: link, heard: now}
+	s := &Session{r: r, peer: peer, link: link, began: now, heard: now}
 	if i := slices.IndexFunc(p.sessions, func(old *Session) bool { return old.peer == peer }); i >= 0 {
 		p.sessions[i].reset()
 	}

@@ -119,11 +119,13 @@ func (s *writer) legacy(r *http.Request) (l Legacy, err error) {
 			return l, badRequest("before must be an RFC 3339 time")
 		}
 	}
-	asked, short, err := core.CollectAll(ctx)
+	s.device.SeekDepot()
+	if err := core.AwaitDepot(ctx); err != nil {
+		return l, err
+	}
+	_, short, err := core.CollectAll(ctx)
 	if err != nil {
 		return l, err
-	} else if len(asked) == 0 {
-		return l, core.WhyNoDepot()
 	}
 	all, err := core.LeftBy(ctx, author.ID)
 	if err != nil {
