@@ -12,6 +12,8 @@ const (
 	// one part in forbearance of the time for which a gate has been shut, so that none stays shut.
 	calmLag     = 100 * time.Millisecond
 	forbearance = 50
+	// idleLag is the wait under which it has time to spare.
+	idleLag = 10 * time.Millisecond
 	// A gate shuts for lagPauses times the lag, and then for twice as long each time, up to longestShut.
 	lagPauses   = 4
 	longestShut = 2 * time.Second
@@ -66,12 +68,18 @@ func (g *Gate) Try(rank Rank) time.Duration {
 	} else if wait := g.left(rank); wait > 0 {
 		return wait
 	}
-	measure := Lag
-	if g.Lag != nil {
-		measure = g.Lag
-	}
-	g.note(measure())
+	g.note(g.measure())
 	return g.left(rank)
+}
+
+// Idle reports whether the process has time for a connection that it will probably not need. It takes as long as the lag.
+func (g *Gate) Idle() bool { return g == nil || g.left(ToSpares) == 0 && g.measure() < idleLag }
+
+func (g *Gate) measure() time.Duration {
+	if g.Lag != nil {
+		return g.Lag()
+	}
+	return Lag()
 }
 
 func (g *Gate) left(rank Rank) time.Duration {

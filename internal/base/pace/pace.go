@@ -28,6 +28,14 @@ func Poke(c chan<- struct{}) {
 	}
 }
 
+// Drain takes back a Poke that nobody has heard.
+func Drain(c <-chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}
+
 // Jitter returns a random time between half of d and half as much again.
 func Jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
 

@@ -5,22 +5,22 @@ import (
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
+	"lockbox/internal/shell/hub/wire"
 )
 
-// A keeper is left for a nearer one once it has paused for quietDepot, or else after handOverTime.
+// A call is at rest once it has paused for quietDepot. A better connection waits for handOverTime at most.
 const quietDepot, handOverTime = time.Second, 5 * time.Second
 
-// follow ends a call when the device has woken, lost contact, or moved to another keeper. A device that wakes far
-// from home moves once or twice in its first seconds, and would otherwise start collecting afresh each time.
+// follow ends a call when the device has woken, lost contact, or moved to another keeper.
 // A keeper that stands in for a late one is left too, if the device's hub proves not to have gone. Whatever
 // else has led the device away from its own keeper, it tries that again later, once the call is at rest.
 func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) {
-	var movedAt time.Time
 	var again, back <-chan time.Time
 	if c.astray {
-		movedAt, again = time.Now(), time.After(0)
+		again = time.After(0)
 	} else if c.standsIn {
 		again = time.After(handOverTime)
 	}
@@ -28,9 +28,10 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		back = time.After(c.detour.pause())
 	}
 	for ctx.Err() == nil {
+		dialling := ctx
 		select {
 		case <-c.attached:
-			movedAt, c.astray, c.overtaken = time.Now(), !c.isAttached(keeper), true
+			c.astray, c.overtaken = !c.isAttached(keeper), true
 		case <-again:
 		case <-back:
 			if wait := max(time.Until(time.Unix(0, l.usedAt.Load()).Add(quietDepot)), c.lagging.left(c.hub.Attached())); wait > 0 {
@@ -38,7 +39,7 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 				continue
 			}
 			c.detour.lengthen()
-			back = time.After(c.detour.pause())
+			back, dialling = time.After(c.detour.pause()), wire.Optionally(ctx)
 		case <-c.moved:
 			l.end(errNearerDepot)
 		case <-c.watch.Lapsed():
@@ -53,13 +54,38 @@ func (c *depotCaller) follow(ctx context.Context, l *depotLink, keeper org.Hub) 
 		} else if back == nil {
 			back = time.After(c.detour.pause())
 		}
-		if !slices.ContainsFunc(c.hub.Keepers(), c.isAttached) || c.lagging.left(c.hub.Attached()) > 0 {
+		keepers := c.hub.Keepers()
+		own := slices.IndexFunc(keepers, c.isAttached)
+		if own < 0 || c.lagging.left(keepers[own].Addr) > 0 {
 			continue
 		}
-		wait := min(time.Until(time.Unix(0, l.stayUntil.Load())), handOverTime-time.Since(movedAt))
-		if again = time.After(wait); wait <= 0 {
+		switch wait := time.Until(time.Unix(0, l.stayUntil.Load())); {
+		case l.heard.Load() > 0:
+			l.running.Go(func() { c.moveTo(dialling, l, keepers[own]) })
+		case wait > 0:
+			again = time.After(wait)
+		default:
 			l.end(errNearerDepot)
 		}
+	}
+}
+
+// moveTo leaves a call once the device's own keeper has answered. If that fails, follow tries again later. A device that
+// wakes far from home moves once or twice in its first seconds, and so first ends what it is collecting.
+func (c *depotCaller) moveTo(ctx context.Context, l *depotLink, own org.Hub) {
+	if !l.moving.TryLock() {
+		return
+	}
+	defer l.moving.Unlock()
+	pipe, err := c.hub.DialDepot(ctx, own)
+	if err != nil {
+		return
+	}
+	l.awaitLull(ctx, lane.Bulk)
+	if c.isAttached(own) {
+		l.handOver(pipe, errNearerDepot)
+	} else {
+		pipe.Reset()
 	}
 }
 

@@ -2,12 +2,12 @@ package device
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
@@ -21,17 +21,11 @@ const (
 	// A keeper is late once it has acknowledged no packet for lateTrips round trips and lateSlack. That leaves time to send a
 	// lost one again. A hub that is only overloaded must not send its devices to the next, which would then be so too.
 	lateTrips, lateSlack = 2, 200 * time.Millisecond
-	// A call on QUIC sounds its path at each soundEvery while it is in use, and tries TCP after soundTries in vain.
-	soundEvery, soundTries = time.Second, 3
-	// A call on TCP tries QUIC again after firstUpgrade, and then ever less often.
-	firstUpgrade, lastUpgrade = time.Minute, time.Hour
 )
 
 var (
-	errMute      = fmt.Errorf("the keeper has said nothing, and another is in reach: %w", os.ErrDeadlineExceeded)
-	errLate      = fmt.Errorf("the keeper has stopped answering, and another is in reach: %w", os.ErrDeadlineExceeded)
-	errBrokenUDP = errors.New("the keeper is in reach only by TCP")
-	errUpgraded  = errors.New("the keeper is in reach by QUIC")
+	errMute = fmt.Errorf("the keeper has said nothing, and another is in reach: %w", os.ErrDeadlineExceeded)
+	errLate = fmt.Errorf("the keeper has stopped answering, and another is in reach: %w", os.ErrDeadlineExceeded)
 )
 
 // handOver ends the call, and leaves a connection for the next.
@@ -40,6 +34,18 @@ func (l *depotLink) handOver(next *wire.Pipe, why error) {
 		next.Reset()
 	}
 	l.end(why)
+}
+
+// awaitLull lets a call that is to be handed over finish what is under way on a lane, or a quicker one, while the keeper goes on answering.
+func (l *depotLink) awaitLull(ctx context.Context, slowest lane.Lane) {
+	ctx, cancel := context.WithTimeout(ctx, handOverTime)
+	defer cancel()
+	for waits := true; waits && ctx.Err() == nil; {
+		heard, signs := l.heard.Load(), l.urgent.Signs()
+		some, cancel := context.WithTimeout(ctx, l.patience())
+		waits = !l.session.AwaitLull(some, slowest) && (l.heard.Load() > heard || l.urgent.BusySince(signs))
+		cancel()
+	}
 }
 
 // connect returns the connection that the last call has left, if that is to this keeper, and otherwise dials.
@@ -71,11 +77,18 @@ func promote(keepers []org.Hub, wanted func(org.Hub) bool) {
 	}
 }
 
-// overtakeMute gives up a keeper that is slow to say anything, but only once another is in reach.
+// hedge dials the next keeper beside one whose handshake is overdue. That costs nothing if the next is busy too.
+func (c *depotCaller) hedge(dialling context.Context, l *depotLink, keeper org.Hub, rivals []org.Hub) {
+	if len(rivals) > 0 && pace.Sleep(dialling, c.hub.DepotDue(keeper)) && c.gate.Idle() {
+		c.challenge(wire.Optionally(dialling), l, rivals, errMute, func() bool { return dialling.Err() == nil })
+	}
+}
+
+// overtakeMute gives up a keeper that is slow to say anything, but only once another is in reach and has time.
 func (c *depotCaller) overtakeMute(ctx context.Context, l *depotLink, rivals []org.Hub) {
-	for len(rivals) > 0 && pace.Sleep(ctx, firstWordWait) && !l.heard.Load() {
+	for len(rivals) > 0 && pace.Sleep(ctx, firstWordWait) && l.heard.Load() == 0 {
 		if !l.held.Load() {
-			c.challenge(ctx, l, rivals, errMute, func() bool { return !l.heard.Load() })
+			c.challenge(wire.Optionally(ctx), l, rivals, errMute, func() bool { return l.heard.Load() == 0 })
 		}
 	}
 }
@@ -84,8 +97,13 @@ func (c *depotCaller) overtakeMute(ctx context.Context, l *depotLink, rivals []o
 func (c *depotCaller) overtakeLate(ctx context.Context, l *depotLink, keeper org.Hub) {
 	for c.awaitLate(ctx, l) {
 		signs, rivals := l.urgent.Signs(), slices.DeleteFunc(c.hub.Keepers(), keeper.Is)
-		if !c.isOnlyBusy(ctx, l, keeper) && l.urgent.Signs() == signs {
-			c.challenge(ctx, l, rivals, errLate, func() bool { return l.urgent.Signs() == signs })
+		silent := func() bool { return l.urgent.Signs() == signs }
+		switch busy := c.isOnlyBusy(ctx, l, keeper); {
+		case !silent():
+		case !busy:
+			c.challenge(ctx, l, rivals, errLate, silent)
+		case !c.isAttached(keeper): // The program may have gone, and left its socket with a supervisor.
+			c.challenge(wire.Optionally(ctx), l, rivals, errLate, silent)
 		}
 		pace.Sleep(ctx, pace.Jitter(firstWordWait))
 		pace.Poke(l.used) // It may be late still.
@@ -147,67 +165,3 @@ func (c *depotCaller) awaitLate(ctx context.Context, l *depotLink) bool {
 
 // patience is how long an answer from the keeper's machine may take.
 func (l *depotLink) patience() time.Duration { return lateTrips*l.RoundTrip() + lateSlack }
-
-// fallBack moves a call from QUIC to TCP if full packets no longer pass both ways, though some may still come.
-// On a line that is only slow, bytes go on being read, or TCP's handshake is held up for longer than an echo.
-func (c *depotCaller) fallBack(ctx context.Context, l *depotLink, keeper org.Hub) {
-	for {
-		select {
-		case <-l.unsounded:
-		case <-ctx.Done():
-		}
-		if !pace.Sleep(ctx, soundEvery) {
-			return
-		}
-		select {
-		case <-l.unsounded:
-		default:
-		}
-		for unechoed := l.sound(ctx); unechoed.Err() == nil; {
-			reads, since := l.urgent.Reads(), time.Now()
-			moves := func() bool { // A hub that hears nothing still sends a trickle.
-				silence, _ := l.urgent.Unanswered()
-				return l.urgent.Reads() != reads && silence < time.Since(since)-l.patience()
-			}
-			if !pace.Sleep(unechoed, soundTries*l.patience()) || moves() {
-				continue
-			}
-			pipe, err := c.hub.DialDepotByTCP(unechoed, keeper)
-			if err == nil && !moves() {
-				c.hub.NoteBrokenUDP()
-				l.handOver(pipe, errBrokenUDP)
-			} else if err == nil {
-				pipe.Reset()
-			}
-			pace.Sleep(unechoed, pace.Jitter(firstWordWait))
-		}
-	}
-}
-
-// sound goes on sounding the path until an echo has come, and then ends the context that it returns.
-func (l *depotLink) sound(ctx context.Context) context.Context {
-	ctx, echoed := context.WithCancel(ctx)
-	lanes := l.urgent.Lanes()
-	before := lanes.Echoes()
-	l.running.Go(func() {
-		defer echoed()
-		for ctx.Err() == nil && lanes.Echoes() == before {
-			lanes.Sound()
-			pace.Sleep(ctx, l.patience())
-		}
-	})
-	return ctx
-}
-
-// upgrade moves a call from TCP to QUIC, which may have lost only by a packet or to a busy moment at the hub.
-func (c *depotCaller) upgrade(ctx context.Context, l *depotLink, keeper org.Hub) {
-	pause := pace.Jitter(firstUpgrade)
-	if c.hub.MissedQUIC(keeper) {
-		pause = 0
-	}
-	for ; pace.Sleep(ctx, c.hub.UDPRest()+pause) && c.gate.Pass(ctx, pace.ToSpares); pause = min(pace.Jitter(max(2*pause, firstUpgrade)), lastUpgrade) {
-		if pipe, err := c.hub.DialDepotByQUIC(ctx, keeper); err == nil {
-			l.handOver(pipe, errUpgraded)
-		}
-	}
-}

@@ -18,7 +18,8 @@ import (
 // and the handshakes that anyone can ask of a hub. Whoever is turned away uses TCP, and waits in line there.
 const maxStrangers = 128
 
-var errNoRoom = errors.New("the hub takes no more connections by UDP just now")
+// ErrRefused is what a dialler is told if Admit turns it away.
+var ErrRefused = errors.New("the hub takes no more connections by UDP just now")
 
 // A LaneServer is a hub's UDP port. It answers pings, so that devices behind a NAT can learn where
 // they appear to be, and takes their datagrams and their Lanes.
@@ -78,7 +79,7 @@ func (s *LaneServer) Serve(ctx context.Context, network Network, addr string) er
 // admit is called at the first packet of each connection.
 func (s *LaneServer) admit(ctx context.Context, _ *quic.ClientInfo) (context.Context, error) {
 	if s.strangers.Load() >= maxStrangers || !s.Admit() {
-		return nil, errNoRoom
+		return nil, ErrRefused
 	}
 	s.strangers.Add(1)
 	known := sync.OnceFunc(func() { s.strangers.Add(-1) })

@@ -47,7 +47,9 @@ func (e *Endpoint) DialLanes(ctx context.Context, addr netip.AddrPort, host stri
 	if errors.Is(err, ErrStaleTicket) {
 		conn, err = e.shakeHands(ctx, addr, host, server)
 	}
-	if err != nil {
+	if refusal, ok := errors.AsType[*quic.TransportError](err); ok && refusal.ErrorCode == quic.ConnectionRefused {
+		return nil, ErrRefused
+	} else if err != nil {
 		return nil, fmt.Errorf("QUIC handshake: %w", explain(err))
 	}
 	return newLanes(conn, &e.uplink, e.zero, e.down, &e.paths)

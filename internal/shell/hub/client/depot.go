@@ -18,6 +18,8 @@ import (
 const (
 	// quicLead is the least that QUIC has to itself, unless it failed last time. It covers a first packet that is lost.
 	quicLead = 300 * time.Millisecond
+	// firstDial is how long a keeper that has not been dialled before may take, before another is tried beside it.
+	firstDial = quicLead + 200*time.Millisecond
 	// closeBy is the round trip below which a hub is on the same LAN, where TCP is as quick and costs less.
 	closeBy = 2 * time.Millisecond
 	// A path may pass QUIC's handshake and then drop it. After two such ends within udpRelapse, UDP is left alone for udpRest.
@@ -32,18 +34,23 @@ type udpWays struct {
 	to map[org.Key]udpWay
 	// silentAt is when a hub last fell silent on it.
 	silentAt, restsTo time.Time
+	// blocked says that a hub which answers by TCP has been silent on it, and that none has answered since.
+	blocked bool
 }
 
 // A udpWay is how the last handshake with one hub went.
 type udpWay struct {
-	took   time.Duration
-	failed bool
+	took time.Duration
+	// busy says that the hub has refused it, or was slow by TCP too, and silent that it has failed otherwise.
+	silent, busy bool
 }
 
 func (u *udpWays) of(hub org.Hub) udpWay {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.to[hub.Key]
+	way := u.to[hub.Key]
+	way.silent = way.silent || u.blocked
+	return way
 }
 
 func (u *udpWays) note(hub org.Hub, way udpWay) {
@@ -53,6 +60,12 @@ func (u *udpWays) note(hub org.Hub, way udpWay) {
 		u.to = map[org.Key]udpWay{}
 	}
 	u.to[hub.Key] = way
+}
+
+func (u *udpWays) noteBlocked(blocked bool) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.blocked = blocked
 }
 
 func (u *udpWays) noteSilence() {
@@ -66,7 +79,7 @@ func (u *udpWays) noteSilence() {
 
 // lead is how long TCP waits. With none, QUIC still wins wherever it works, since it takes half the round trips.
 func (w udpWay) lead() time.Duration {
-	if w.failed {
+	if w.silent {
 		return 0
 	}
 	return min(quicLead+w.took, time.Second)
@@ -101,8 +114,27 @@ func (c *Client) UDPRest() time.Duration {
 	return max(0, time.Until(c.udp.restsTo))
 }
 
-// MissedQUIC reports whether QUIC may have lost to TCP by chance: it has not been refused, and nor has it run out of time.
-func (c *Client) MissedQUIC(keeper org.Hub) bool { return !c.udp.of(keeper).failed }
+// MissedQUIC reports whether QUIC may have lost to TCP by chance: the hub was not busy, and nor has QUIC run out of time.
+func (c *Client) MissedQUIC(keeper org.Hub) bool {
+	way := c.udp.of(keeper)
+	return !way.silent && !way.busy
+}
+
+// DepotDue returns how long DialDepot takes at most, if the keeper is well and no packet is lost.
+func (c *Client) DepotDue(keeper org.Hub) time.Duration {
+	if took, known := c.dialTimes.Load(keeper.Key); known {
+		return 2*took.(time.Duration) + hedgeSlack
+	}
+	return firstDial
+}
+
+// noteDialTime keeps how long a dial usually takes. One slow one raises that only a little.
+func (c *Client) noteDialTime(keeper org.Hub, took time.Duration) {
+	if usual, known := c.dialTimes.Load(keeper.Key); known {
+		took = min(took, usual.(time.Duration)*3/2)
+	}
+	c.dialTimes.Store(keeper.Key, took)
+}
 
 // DialAnyDepot is DialDepot for the first of some keepers to answer. Each has a lead over the next.
 func (c *Client) DialAnyDepot(ctx context.Context, keepers []org.Hub) (*wire.Pipe, error) {
@@ -121,15 +153,25 @@ func (c *Client) DialAnyDepot(ctx context.Context, keepers []org.Hub) (*wire.Pip
 func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	return firstPipe(ctx, c.udp.of(keeper).lead(),
-		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
+	way, began := c.udp.of(keeper), time.Now()
+	pipe, err := firstPipe(ctx, way.lead(),
+		func(ctx context.Context) (*wire.Pipe, error) { return c.dialLanes(ctx, keeper) },
 		func(ctx context.Context) (*wire.Pipe, error) {
 			pipe, err := c.DialDepotByTCP(ctx, keeper)
-			if timeout, ok := errors.AsType[net.Error](err); err != nil && (!ok || !timeout.Timeout()) {
+			if err != nil && !timedOut(err) {
 				cancel() // The hub is down, and UDP would show that only by its silence.
 			}
 			return pipe, err
 		})
+	if err != nil {
+		return nil, err
+	}
+	took := time.Since(began)
+	c.noteDialTime(keeper, took)
+	if pipe.Lanes() == nil && !way.silent && took > 2*way.lead() {
+		c.udp.note(keeper, udpWay{took: took, busy: true})
+	}
+	return pipe, nil
 }
 
 // DialDepotByTCP opens one lane.
@@ -139,8 +181,22 @@ func (c *Client) DialDepotByTCP(ctx context.Context, keeper org.Hub) (*wire.Pipe
 	return c.regular.DialPipe(ctx, keeper, func() { renew(link.HoldPatience) }, &wire.Depot{Circle: c.cfg.Circle})
 }
 
-// DialDepotByQUIC opens both lanes. It fails if TCP is known to be better.
+// DialDepotByQUIC is dialLanes for a keeper that answers by TCP.
 func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
+	pipe, err := c.dialLanes(ctx, keeper)
+	if timedOut(err) {
+		c.udp.noteBlocked(true)
+	}
+	return pipe, err
+}
+
+func timedOut(err error) bool {
+	timeout, ok := errors.AsType[net.Error](err)
+	return ok && timeout.Timeout()
+}
+
+// dialLanes opens both lanes, by QUIC. It fails if TCP is known to be better.
+func (c *Client) dialLanes(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	if c.cfg.UDP == nil || c.UDPRest() > 0 {
 		return nil, errNoQUIC
 	}
@@ -161,8 +217,13 @@ func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pip
 	}
 	began := time.Now()
 	pipe, err := firstPipe(ctx, c.udp.of(keeper).lead()/2, dials...)
-	if !errors.Is(err, context.Canceled) {
-		c.udp.note(keeper, udpWay{took: time.Since(began), failed: err != nil})
+	if errors.Is(err, context.Canceled) {
+		return nil, err
+	}
+	refused := errors.Is(err, link.ErrRefused)
+	c.udp.note(keeper, udpWay{took: time.Since(began), silent: err != nil && !refused, busy: refused})
+	if err == nil || refused {
+		c.udp.noteBlocked(false)
 	}
 	return pipe, err
 }

@@ -40,7 +40,7 @@ const Optional = "lockbox-optional"
 
 type optionalKey struct{}
 
-// Optionally makes the connections that Open dials with it Optional.
+// Optionally makes the TCP connections that are dialled with it Optional.
 func Optionally(ctx context.Context) context.Context {
 	return context.WithValue(ctx, optionalKey{}, true)
 }
@@ -88,6 +88,9 @@ type dial struct {
 // connect dials the hub and checks its key, unless that is zero. From a server
 // with another key it asks for a newer hub list, since a list proves itself.
 func (d dial) connect(ctx context.Context, hints ...string) (*Conn, error) {
+	if ctx.Value(optionalKey{}) != nil {
+		hints = append(hints, Optional)
+	}
 	var calling sync.Mutex
 	call := func(f func()) {
 		calling.Lock()
@@ -166,9 +169,6 @@ func open[T any](ctx context.Context, d dial, hello Message) (*Conn, *T, error) 
 	case *Attach:
 		hints = []string{AliasOf(hello.Circle, circle.IDOf(d.key)).hint()}
 		ctx = link.WithLeastPackets(ctx) // It carries little, and evictions must pass any path, however that changes.
-	}
-	if ctx.Value(optionalKey{}) != nil {
-		hints = append(hints, Optional)
 	}
 	c, err := d.connect(ctx, hints...)
 	var answer *T
