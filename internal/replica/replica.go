@@ -21,6 +21,7 @@ import (
 	"lockbox/internal/rules/fallback"
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/lease"
+	"lockbox/internal/rules/parcel"
 	"lockbox/internal/rules/tempo"
 	"lockbox/internal/rules/upkeep"
 	"lockbox/internal/storage/attic"
@@ -115,6 +116,7 @@ type Replica struct {
 	gate sync.Mutex
 	// logWritten is closed once the latest write of the log is over.
 	logWritten atomic.Pointer[chan struct{}]
+	lastSealer atomic.Pointer[parcel.Sealer]
 	// moved counts the steps of long work on this disk, which any wait may be behind. See Gauge.
 	moved          atomic.Uint64
 	sent, received atomic.Int64

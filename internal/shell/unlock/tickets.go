@@ -33,9 +33,10 @@ func (h Hubs) KeepTickets(ctx context.Context, home disk.FS, member ed25519.Priv
 	live := tickets{}
 	for _, d := range log.Standbys() {
 		standby := share.HomeOf(log.ID(), d.ID)
-		for _, signed := range []share.Signed[share.Ticket]{told.Of(standby).Ticket, saved[d.ID]} {
+		for _, signed := range []share.Signed[share.Ticket]{saved[d.ID], told.Of(standby).Ticket} {
 			if t, err := signed.Open(); err == nil && t.Home == standby {
 				live[d.ID] = signed
+				break
 			}
 		}
 	}
