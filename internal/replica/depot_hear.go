@@ -243,7 +243,7 @@ func (r *Replica) hear(p *copies.Report, labels []*deposit.Label) {
 	marks = marks.Minus(a.forked())
 	a.hearFirm(MembersWord, marks)
 	a.releaseMarks(marks)
-	r.index.soon()
+	r.index.shortly()
 	r.depot.reconsider()
 	r.clock.Signal(Progress)
 }
@@ -277,7 +277,7 @@ func (f *flow) takeGreeting(g *protocol.Greeting) {
 		f.greeting.theirs = *g
 		r.member(f.session.peer).Greeted(g.Nonce, g.Time)
 		f.noteTakes()
-		r.index.soon()
+		r.index.shortly()
 		r.depot.stir()
 	}
 }
@@ -288,7 +288,7 @@ func (f *flow) endGreeting() {
 	if m := r.depot.members[f.session.peer]; m != nil && h != nil && f.reported() {
 		m.Checkpoints, m.Limited, m.Filling = f.pulling.Checkpoints, h.Caches || h.Full || h.Metered, false
 		f.noteTakes()
-		r.index.soon()
+		r.index.shortly()
 	}
 	r.depot.reconsider()
 }

@@ -43,6 +43,9 @@ func (x *index) touch() {
 // soon is for when the last snapshot has become misleading.
 func (x *index) soon() { x.within(time.Second / 4) }
 
+// shortly is for news of a member, which the next run can learn again. A meeting brings it in several pieces.
+func (x *index) shortly() { x.within(2 * time.Second) }
+
 func (x *index) within(delay time.Duration) {
 	x.alarm.Within(max(delay, x.restUntil.Sub(x.alarm.Now())))
 }
