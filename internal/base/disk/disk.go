@@ -92,6 +92,15 @@ func WriteFile(fsys FS, name string, data []byte) error {
 	return WriteFileVia(fsys, name+TempSuffix, name, data)
 }
 
+// WriteHint is WriteFile for what may as well be old after a power cut. It waits for the disk half as often.
+func WriteHint(fsys FS, name string, data []byte) error {
+	return swapIn(fsys, name+TempSuffix, name, writing(data))
+}
+
+func writing(data []byte) func(File) error {
+	return func(f File) error { _, err := f.WriteAt(data, 0); return err }
+}
+
 // WriteCopies is WriteFile for the same bytes under several names, which waits for the disk as often as
 // for one. After a crash any of them may be old. It needs room for all at once.
 func WriteCopies(fsys FS, names []string, data []byte) error {
@@ -136,7 +145,7 @@ func writeTemps(fsys FS, names []string, data []byte) (err error) {
 // WriteFileVia is WriteFile for writers that may race: each gives a temporary
 // name of its own, in the file's directory.
 func WriteFileVia(fsys FS, temp, name string, data []byte) error {
-	return replace(fsys, temp, name, func(f File) error { _, err := f.WriteAt(data, 0); return err })
+	return replace(fsys, temp, name, writing(data))
 }
 
 // WriteStream is WriteFile for content that is written a part at a time.
@@ -145,6 +154,13 @@ func WriteStream(fsys FS, name string, write func(io.Writer) error) error {
 }
 
 func replace(fsys FS, temp, name string, write func(File) error) error {
+	if err := swapIn(fsys, temp, name, write); err != nil {
+		return err
+	}
+	return fsys.SyncDir(path.Dir(name))
+}
+
+func swapIn(fsys FS, temp, name string, write func(File) error) error {
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err
@@ -158,7 +174,7 @@ func replace(fsys FS, temp, name string, write func(File) error) error {
 	if err != nil {
 		return errors.Join(err, Discard(fsys, temp))
 	}
-	return fsys.SyncDir(path.Dir(name))
+	return nil
 }
 
 // Remove durably removes a file that may be absent.

@@ -3,6 +3,7 @@
 package disk
 
 import (
+	"errors"
 	"os"
 	"syscall"
 )
@@ -14,7 +15,7 @@ var noRoom = []error{syscall.EDQUOT}
 var badBlock = []error{syscall.EBADMSG}
 
 func syncDir(path string) error {
-	f, err := os.Open(path)
+	f, err := openFile(path, os.O_RDONLY)
 	if err != nil {
 		return err
 	}
@@ -32,7 +33,18 @@ func (d Dir) Space() (free, total int64, err error) {
 // MakePrivate makes a directory that only this user can open, unless it is there.
 func MakePrivate(dir string) error { return os.MkdirAll(dir, 0o700) }
 
-func openFile(path string, flag int) (*os.File, error) { return os.OpenFile(path, flag, 0o600) }
-func rename(from, to string) error                     { return os.Rename(from, to) }
-func remove(path string) error                         { return os.Remove(path) }
-func truncate(f *os.File, size int64) error            { return f.Truncate(size) }
+// openFile spares the five system calls with which os.OpenFile finds out that a file cannot be polled.
+func openFile(path string, flag int) (*os.File, error) {
+	for {
+		fd, err := syscall.Open(path, flag|syscall.O_CLOEXEC, 0o600)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if !errors.Is(err, syscall.EINTR) {
+			return nil, &os.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
+func rename(from, to string) error          { return os.Rename(from, to) }
+func remove(path string) error              { return os.Remove(path) }
+func truncate(f *os.File, size int64) error { return f.Truncate(size) }

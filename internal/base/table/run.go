@@ -185,7 +185,9 @@ func (r *run) write(cfg *Config, rows iter.Seq[row]) (err error) {
 		plain, out = plain[:0], r.aead.Seal(out, nonceAt(r.size), packed, nil)
 		if r.size = written + int64(len(out)); err == nil && (last || len(out) >= writeSize) {
 			_, err = f.WriteAt(out, written)
-			f.WriteBack(written, int64(len(out)))
+			if !last { // The sync follows at once.
+				f.WriteBack(written, int64(len(out)))
+			}
 			written, out = r.size, out[:0]
 		}
 	}

@@ -51,5 +51,5 @@ func (d *Device) finishFolding(ctx context.Context) error {
 		return replica.ErrCatchingUp
 	}
 	d.files.ExpectOldLogs(false)
-	return disk.WriteFile(d.home.Disk, foldedFile, []byte(d.tenureMark()))
+	return disk.WriteHint(d.home.Disk, foldedFile, []byte(d.tenureMark()))
 }

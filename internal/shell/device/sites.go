@@ -20,7 +20,7 @@ func (h *home) sites() (near keepers.Nearness) {
 }
 
 func (h *home) saveSites(near keepers.Nearness) {
-	if err := disk.WriteFile(h.Disk, sitesFile, must.Get(json.Marshal(near))); err != nil {
+	if err := disk.WriteHint(h.Disk, sitesFile, must.Get(json.Marshal(near))); err != nil {
 		h.Logger.Warn("cannot save which site is nearest", "error", err)
 	}
 }

@@ -196,7 +196,7 @@ func (s *scribe) writeNow(f bookFile) {
 	if bytes.Equal(data, s.saved) {
 		return
 	}
-	if err := disk.WriteFile(s.cfg.Disk, bookName, data); err != nil {
+	if err := disk.WriteHint(s.cfg.Disk, bookName, data); err != nil {
 		s.cfg.Logger.Warn("cannot save the peers' addresses", "err", err)
 		return
 	}
