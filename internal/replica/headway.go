@@ -65,7 +65,7 @@ func (r *Replica) fetching(incoming causal.Set) progress.Reading {
 		all = moving.Union(lacking.Minus(unheld)).Union(awaited)
 	}
 	if waiting := all.Intersect(r.archive.tree.Waiting); waiting.Len() <= step { // An edit shares most of its bytes with what it replaces.
-		all = all.Minus(r.archive.tree.Ancestors(waiting))
+		all = all.Minus(r.archive.tree.NearAncestors(waiting, 4*step))
 	}
 	tally := r.headways.coming.Look(r.archive.tree, all)
 	look := progress.Look{Now: r.cfg.Now(), Bytes: tally.Bytes, Done: tally.Done}

@@ -138,7 +138,7 @@ func (w *wants) notJustHistory(f *supplier) (dots causal.Set) {
 		dots = offered.Intersect(s.recovering.Union(r.record.Taken.Due))
 	}
 	if waiting := offered.Intersect(r.archive.tree.Waiting); len(waiting) > 0 && len(w.coming()) == 0 {
-		dots = dots.Union(waiting.Minus(r.archive.tree.Ancestors(waiting)))
+		dots = dots.Union(r.archive.tree.Latest(waiting))
 	}
 	return dots
 }

@@ -197,3 +197,19 @@ func TestOwnDeletionLetsNoChangeOvertakeWhatItsVictimsFollow(t *testing.T) {
 		}
 	}
 }
+
+func TestAHiddenVersionIsUnsteadyOnceItsReplacerWaitsAgain(t *testing.T) {
+	s := new(State)
+	s.Add(&Version{Dot: dot(0)})
+	s.Add(&Version{Dot: dot(1), Replaces: []causal.Dot{dot(0)}, Here: true})
+	s.Add(&Version{Dot: dot(2)})
+	drain(s)
+	durable := causal.SetOf(dot(1))
+	if got := s.Unsteady(durable); got.Has(dot(0)) || !s.hidden.Has(dot(0)) {
+		t.Fatalf("%v are unsteady, and %v are known to be hidden", got, s.hidden)
+	}
+	s.Reopen(dot(1))
+	if got := s.Unsteady(durable); !got.Has(dot(0)) {
+		t.Fatalf("only %v are unsteady", got)
+	}
+}

@@ -67,6 +67,7 @@ func (s *State) uncover(dots causal.Set) (recede causal.Set) {
 // Reopen says that a pending version is no longer in effect. What it hid stays hidden.
 func (s *State) Reopen(d causal.Dot) {
 	if !s.isSettled(d) {
+		s.forgetHiddenBy(d)
 		s.open[inEffect].Add(d)
 		s.queue = append(s.queue, d)
 	}

@@ -14,15 +14,17 @@ func (s *State) Unsteady(durable causal.Set) causal.Set {
 		return lacking.Union(s.Waiting())
 	}
 	// A version that is hidden needs no content. There may be very many, and most are known without a look.
-	unhidden := lacking.Minus(s.stubs)
+	unhidden := lacking.Minus(s.stubs).Minus(s.hidden)
 	if len(s.Waiting()) == 0 {
 		unhidden = unhidden.Minus(s.spared)
 	}
 	var work []causal.Dot
 	for d := range unhidden.All() {
-		if !slices.ContainsFunc(s.users[d], func(user causal.Dot) bool {
+		if slices.ContainsFunc(s.users[d], func(user causal.Dot) bool {
 			return !s.Waiting().Has(user) && slices.Contains(s.edges[user].victims(), d)
 		}) {
+			s.hidden.Add(d)
+		} else {
 			work = append(work, d)
 		}
 	}
@@ -41,4 +43,13 @@ func (s *State) Unsteady(durable causal.Set) causal.Set {
 		}
 	}
 	return found.Union(s.Waiting())
+}
+
+// forgetHiddenBy is called before a version waits again, or its edges change.
+func (s *State) forgetHiddenBy(d causal.Dot) {
+	if len(s.hidden) > 0 {
+		for _, old := range s.edges[d].victims() {
+			s.hidden.Remove(old)
+		}
+	}
 }

@@ -1,6 +1,7 @@
 package folder
 
 import (
+	"math"
 	"slices"
 
 	"lockbox/internal/rules/causal"
@@ -57,8 +58,19 @@ func (t *records) LastWhole(v *Version, whole func(*Version) bool) *Version {
 }
 
 // Ancestors returns all that some versions replace, directly or not, as far as the Tree has it.
-func (t *records) Ancestors(dots causal.Set) (found causal.Set) {
-	for work := slices.Collect(t.Each(dots)); len(work) > 0; work = work[1:] {
+func (t *records) Ancestors(dots causal.Set) causal.Set { return t.NearAncestors(dots, math.MaxInt) }
+
+// Latest returns those of some versions that none of the others replaces, directly or not.
+func (t *records) Latest(dots causal.Set) causal.Set {
+	if dots.Len() == 1 { // Its file may have been saved thousands of times.
+		return dots
+	}
+	return dots.Minus(t.Ancestors(dots))
+}
+
+// NearAncestors is Ancestors, but goes on from at most so many versions.
+func (t *records) NearAncestors(dots causal.Set, most int) (found causal.Set) {
+	for work := slices.Collect(t.Each(dots)); len(work) > 0 && most > 0; work, most = work[1:], most-1 {
 		for _, ref := range work[0].Replaces {
 			if old := t.Named(ref); old != nil && !found.Has(ref.Dot) {
 				found.Add(ref.Dot)
