@@ -164,7 +164,7 @@ func (j *Judge) changesRules(dots causal.Set) (changes bool) {
 	if len(dots) == 0 {
 		return false
 	}
-	for _, l := range j.store.rules.all() {
+	for _, l := range j.store.rules.near(func(*folder.Tree) causal.Set { return dots }) {
 		if dots.Has(l.file.Dot) || slices.ContainsFunc(l.sources, func(s source) bool { return dots.Has(s.Dot) }) {
 			_ = j.store.sides.shared.View(func(t *folder.Tree) { // A device that has stopped sends nothing.
 				changes = changes || !slices.ContainsFunc(t.Needs(&folder.Draft{Meta: l.file.Meta}), dots.Has)
@@ -246,9 +246,10 @@ func (j *Judge) takeCovered(ctx context.Context, dots causal.Set) (bool, error) 
 
 // awaitEdits gives the rules that another device has changed a moment to arrive.
 func (j *Judge) awaitEdits(ctx context.Context) {
+	waiting := func(t *folder.Tree) causal.Set { return t.Waiting }
 	for deadline := time.Now().Add(fetchPatience); ; {
 		var replaced causal.Set
-		for _, l := range j.store.rules.all() {
+		for _, l := range j.store.rules.near(waiting) {
 			for _, s := range l.sources {
 				if !s.Ignored && s.Version != nil && s.Version.Superseded && !j.outwaited.Has(s.Dot) {
 					replaced.Add(s.Dot)
