@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path"
 	"sync"
+	"time"
 
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/lane"
@@ -77,15 +78,40 @@ func (h *UnitHold) change(change func(*folder.Tree, *folder.UnitHold)) {
 
 // noteUnitChores sets the alarm for any, and reports whether they are about to be done.
 func (r *Replica) noteUnitChores() bool {
-	if !r.archive.tree.HasUnitChores() || r.cfg.Salvage {
+	if !r.archive.tree.HasUnitChores() && !r.reconciler.putOff || r.cfg.Salvage {
 		return false
 	}
 	if !r.reconciler.calm() || r.catchUp.Partial {
 		r.alarms[Reconcile].Hopeful = true
 		return false
 	}
-	r.alarms[Reconcile].Soon()
+	r.alarms[Reconcile].Within(r.reconciler.restLeft())
 	return true
+}
+
+// Units and lots may wait by the thousand, and each arrival calls for a look at them all. So after one at more than
+// a step of them the device rests, for about ten times as long as that has taken, but no longer than a person would wait.
+const restPerUnit, longestUnitRest = 100 * time.Microsecond, 2 * time.Second
+
+// restLeft allows for a clock that has been set back.
+func (rc *reconciler) restLeft() time.Duration {
+	if left := rc.tendAt.Sub(rc.r.cfg.Now()); left > 0 && left <= longestUnitRest {
+		return left
+	}
+	return 0
+}
+
+// tendUnlessResting is tendUnits, or else leaves that for noteUnitChores to call for.
+func (rc *reconciler) tendUnlessResting() error {
+	rc.putOff = rc.restLeft() > 0
+	if rc.putOff {
+		return nil
+	}
+	err := rc.tendUnits()
+	if cost := rc.r.archive.tree.ReviewCost(); cost > step {
+		rc.tendAt = rc.r.cfg.Now().Add(min(time.Duration(cost)*restPerUnit, longestUnitRest))
+	}
+	return err
 }
 
 // tendUnits does the chores of units. It lets go of the lock meanwhile.

@@ -165,7 +165,7 @@ func (t *lineage) noteReplacer(old *Version, by causal.Dot) {
 // NoteOvertaken is called when versions may have been replaced elsewhere, of which an upgrade has made copies.
 func (t *Tree) NoteOvertaken() {
 	t.noteSplits()
-	t.units.unreviewed = t.units.unreviewed || slices.ContainsFunc(t.units.all, (*unitDir).isAsUpgraded)
+	t.units.unreviewed = t.units.unreviewed || slices.ContainsFunc(t.units.watched, (*unitDir).isAsUpgraded)
 }
 
 // exchange shows v, which may be nil, in place of the victims. It changes each
@@ -286,7 +286,7 @@ func (t *Tree) changeName(l Link, without, with []claim) (after []claim) {
 	}
 	after = append(slices.DeleteFunc(slices.Clone(before), func(c claim) bool { return gone[c] }), with...)
 	t.changing(d, l.Name, func() { t.putClaims(k, after) })
-	t.noteCopyName(l.Name)
+	t.noteCopyName(l)
 	if delta := min(countFiles(after), 1) - min(countFiles(before), 1); delta != 0 {
 		d.names += delta
 		t.noteEntry(d, l.Name, false)
@@ -329,6 +329,9 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
 	}
 	t.Past.Add(v.Dot)
+	if top := t.dirs[v.Parent]; top != nil && v.IsNote() {
+		t.units.disturb(top.unit)
+	}
 	if t.rows.Put(pastKey(v), nothing); v.Role != Edit && v.Content.Stored() {
 		t.rows.Put(tweakKey(v), nothing)
 	}

@@ -84,6 +84,7 @@ type Tree struct {
 	splitsDue bool // as in split_late.go
 	vacated   map[Link]vacancy
 	ids       idSource
-	// refillsReviewed is as in moved_dir.go.
+	// refillsReviewed is as in moved_dir.go, and refillCost is for ReviewCost.
 	refillsReviewed bool
+	refillCost      int
 }

@@ -37,6 +37,7 @@ func (t *Tree) mayContest(v *Version, victims []removed) bool {
 
 // DirsToRefill returns the directories for which Refill may have something to do.
 func (t *Tree) DirsToRefill() (ids []DirID) {
+	t.refillCost = 0
 	if t.refillsReviewed {
 		return nil
 	}
@@ -47,6 +48,8 @@ func (t *Tree) DirsToRefill() (ids []DirID) {
 			found = append(found, d)
 		}
 	}
+	const dirsPerLot = 16
+	t.refillCost = len(t.dirs)/dirsPerLot + len(found)
 	slices.SortFunc(found, byID)
 	for _, d := range found {
 		ids = append(ids, d.id)

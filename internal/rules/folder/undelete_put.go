@@ -84,9 +84,9 @@ func (t *Tree) putThatMade(u *unitDir) (put unit.Stamp, old *unitDir, later grou
 	}) {
 		return put, nil, nil
 	}
-	for _, kin := range t.units.all {
+	for _, kin := range t.units.kin(u) {
 		switch {
-		case !kin.stamped() || kin.family() != u.family():
+		case !kin.stamped():
 		case kin.tip.Line.Includes(put.Line):
 			later = append(later, kin.top)
 		case kin.ended && kin.tip.Copies+1 == put.Copies && put.Line.Includes(kin.tip.Line):

@@ -217,7 +217,7 @@ func (t *Tree) lateIn(v *Version, victims []removed) *unitDir {
 	if d := t.dirs[v.Parent]; d != nil && (d == t.root || d.exists() || d.ghost != nil) {
 		return nil
 	}
-	for _, u := range t.units.all { // Its directory may be parked.
+	for _, u := range t.units.parking() { // Its directory may be parked.
 		p := u.parked[""]
 		if s, _ := v.stamp(); p == nil || u.foundings == nil || s.Unit == u.top.id {
 			continue

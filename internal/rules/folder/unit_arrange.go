@@ -31,6 +31,7 @@ func (t *Tree) holdWith(dir DirID, h *UnitHold) *UnitHold {
 		return nil
 	}
 	u.take(h)
+	t.units.disturb(u)
 	return h
 }
 
@@ -55,6 +56,7 @@ func (u *unitDir) take(h *UnitHold) {
 func (t *Tree) Loosen(h *UnitHold) {
 	u := h.on
 	maps.DeleteFunc(u.holds, func(other *UnitHold, _ bool) bool { return !other.firm && !other.lasting })
+	t.units.disturb(u)
 	if h.firm = false; !u.busy() {
 		t.afterHold(u)
 	}
@@ -64,6 +66,7 @@ func (t *Tree) Loosen(h *UnitHold) {
 func (t *Tree) LetGo(h *UnitHold) {
 	if u := h.on; u.holds[h] {
 		delete(u.holds, h)
+		t.units.disturb(u)
 		t.afterHold(u)
 	}
 }
@@ -105,11 +108,12 @@ func (t *Tree) settleUnits() {
 
 // arrange hides the units whose states others have, and gives those that share a name each its own.
 func (t *Tree) arrange() {
-	t.findHeirs()
+	units := t.takeDisturbed()
+	t.findHeirs(units)
 	var hidden, aside []*unitDir
 	var places []Link
 	rivals := map[Link][]*unitDir{}
-	for _, u := range t.units.all {
+	for _, u := range units {
 		switch at := t.placeOf(u); {
 		case u.unfinished || u.top.visible() && (u.ended || u.yields()):
 			hidden = append(hidden, u)
@@ -123,7 +127,7 @@ func (t *Tree) arrange() {
 			}
 		}
 	}
-	for _, u := range t.units.all {
+	for _, u := range units {
 		next := u.heir
 		if namesakes := rivals[t.placeOf(u)]; next == nil && namesakes != nil {
 			next = namesakes[0]
@@ -137,13 +141,13 @@ func (t *Tree) arrange() {
 	for _, u := range hidden {
 		t.show(u, true, "")
 	}
-	t.units.copies = 0
 	// A unit's own name may be the one that a copy would get, which is longer than its place's.
 	slices.SortStableFunc(places, func(a, b Link) int { return len(b.Name) - len(a.Name) })
 	for _, at := range places {
 		t.nameRivals(at, rivals[at])
 	}
 	if t.nameNamesakes(places, rivals, aside) { // The units in them have other places now.
+		t.units.disturb(units...)
 		t.arrange()
 		return
 	}
@@ -161,16 +165,13 @@ func (t *naming) placeOf(u *unitDir) Link {
 	return t.inMerged(own.link())
 }
 
-func (t *Tree) findHeirs() {
-	families := map[[8]byte][]*unitDir{}
-	for _, u := range t.units.all {
-		if !u.ended && !u.unfinished && u.stamped() {
-			families[u.family()] = append(families[u.family()], u)
-		}
-	}
-	for _, u := range t.units.all {
+func (t *Tree) findHeirs(units []*unitDir) {
+	for _, u := range units {
 		u.heir, u.rivals, u.related, u.incomplete = nil, nil, false, false
-		for _, other := range families[u.family()] {
+		for _, other := range t.units.kin(u) {
+			if other.ended || other.unfinished || !other.stamped() {
+				continue
+			}
 			if u.related = u.related || other != u; other != u && !u.apart() && other.succeeds(cmp.Or(u.heir, u)) {
 				u.heir = other
 			}
@@ -227,6 +228,7 @@ func (t *Tree) handOver(u, next *unitDir) {
 		next.take(h)
 	}
 	u.deserted, u.holds = u.busy(), nil
+	t.units.disturb(u, next)
 	var pair func(from *dir, to group)
 	pair = func(from *dir, to group) {
 		if t.units.forward == nil {
@@ -270,11 +272,11 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 		if i > 0 || claim(u) < 0 || claim(u) == 0 && t.isHeldAsCopy(at) {
 			alias = t.aliasFor(u, at, given)
 			given = append(given, alias)
-			t.units.copies++
+			t.countCopy(u)
 			u.related = true
 		}
 		if alias == "" && strings.HasSuffix(at.Name, IncompleteMark) {
-			t.units.copies++
+			t.countCopy(u)
 			u.incomplete, u.related = true, true
 		}
 		if len(all) > 1 {
@@ -282,6 +284,11 @@ func (t *Tree) nameRivals(at Link, all []*unitDir) {
 		}
 		t.show(u, false, alias)
 	}
+}
+
+func (t *Tree) countCopy(u *unitDir) {
+	u.copies++
+	t.units.copies++
 }
 
 // isHeldAsCopy reports whether a program is at work in a conflict copy that has a name.
@@ -298,12 +305,15 @@ func (u *unitDir) hasRivalsForGood() bool {
 
 // aliasFor returns a name for u that hides nothing, and that is not among those given to its rivals.
 func (t *Tree) aliasFor(u *unitDir, at Link, given []string) string {
+	own, _ := u.top.own()
 	if len(u.holds) > 0 && u.alias != "" {
+		t.units.indexName(u, Link{Parent: own.Parent, Name: u.alias})
 		return u.alias
 	}
 	g := t.group(t.dir(at.Parent))
 	for attempt := 1; ; attempt++ {
 		name := t.copyName(u.stand(), at.Name, attempt, false)
+		t.units.indexName(u, Link{Parent: own.Parent, Name: name})
 		// What has the name now must not count, or devices would differ by the order in which they heard.
 		taken := t.isClaimed(g, name) || slices.ContainsFunc(g.sub(name), func(d *dir) bool {
 			return d.unit == nil || d.unit.alias != name || len(d.unit.holds) > 0 // It may have lost its markers.
@@ -351,6 +361,7 @@ func (t *Tree) show(u *unitDir, hidden bool, alias string) {
 	}
 	if u.hidden != hidden || u.alias != alias {
 		u.hidden, u.alias = hidden, alias
+		t.units.disturb(u)
 		t.reseat(u.top)
 	}
 }

@@ -17,10 +17,7 @@ type AwaitedSide struct {
 
 // AwaitedSides returns those, by path.
 func (t *Tree) AwaitedSides() (sides []AwaitedSide) {
-	for _, u := range t.units.all {
-		if len(u.parked) == 0 {
-			continue
-		}
+	for _, u := range t.units.parking() {
 		own, _ := u.top.own()
 		if next := t.nextStates(u); next != nil { // A seal holds them back.
 			sides = append(sides, AwaitedSide{t.linkPath(own.link()), next[len(next)-1].by.author})

@@ -209,7 +209,7 @@ func (t *Tree) dropRevoked(u *unitDir) {
 			p := u.parked[text]
 			if p.stamp.Role == unit.Part && p.stamp.Line.End() == f.line.End() &&
 				!slices.ContainsFunc(slices.Collect(t.Each(p.entering)), func(v *Version) bool { return !v.isBasis() }) {
-				delete(u.parked, text)
+				u.unpark(text)
 				t.unpack(u, p, false)
 			}
 		}

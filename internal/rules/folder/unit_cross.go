@@ -131,5 +131,5 @@ func (t *Tree) letOut(u *unitDir, p *lot) {
 
 // noteDirMoved has letOut look again.
 func (t *Tree) noteDirMoved() {
-	t.units.unreviewed = t.units.unreviewed || t.units.founded && slices.ContainsFunc(t.units.all, func(u *unitDir) bool { return len(u.parked) > 0 })
+	t.units.unreviewed = t.units.unreviewed || t.units.founded && slices.ContainsFunc(t.units.watched, func(u *unitDir) bool { return len(u.parked) > 0 })
 }

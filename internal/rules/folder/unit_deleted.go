@@ -108,7 +108,7 @@ func (t *Tree) acceptDeletions(u *unitDir) {
 			t.release(u, old)
 		}
 	}
-	clear(u.parked)
+	u.lots = lots{}
 	for _, v := range notes {
 		t.touch(u.top)
 		t.change(v.object(), []*Version{v})

@@ -152,28 +152,38 @@ func (t *Tree) closeGaps() {
 	}
 }
 
+// A survey follows a unit's lots from one of its states. A gap is surveyed after each batch, so it goes on where it has stopped.
+type survey struct {
+	from, last unit.Line
+	count      int
+	partial    bool // last is in the middle of a change
+}
+
 // surveyGap reports whether all that is parked goes on from a unit's state in one line, and whether
 // that ends with a whole change. It returns the last state on that line.
 func (t *Tree) surveyGap(u *unitDir) (last unit.Line, linear, complete bool) {
-	last, complete = u.tip.Line, true
 	if len(u.bare) > 0 {
 		u.bare = u.bare.Intersect(t.Waiting.Union(t.owed()))
 	}
-	for _, text := range u.parkedStamps() {
-		p := u.parked[text]
-		switch s := &p.stamp; {
+	way := &u.survey
+	if way.count == 0 || !slices.Equal(way.from, u.tip.Line) {
+		*way = survey{from: u.tip.Line, last: u.tip.Line}
+	}
+	for ; way.count < len(u.inOrder); way.count++ {
+		t.units.visits++
+		switch s := &u.parked[u.inOrder[way.count].stamp].stamp; {
 		case s.Role >= unit.End:
 			return nil, false, false
 		case u.tip.Line.Includes(s.Line):
-		case !s.Line.Includes(last):
+		case !s.Line.Includes(way.last):
 			return nil, false, false
 		case s.Role == unit.Change:
-			last, complete = s.Line, true
-		case !last.Includes(s.Line):
-			last, complete = s.Line, s.Role == unit.Look
+			way.last, way.partial = s.Line, false
+		case !way.last.Includes(s.Line):
+			way.last, way.partial = s.Line, s.Role != unit.Look
 		}
 	}
-	return last, true, complete && len(u.bare) == 0
+	return way.last, true, !way.partial && len(u.bare) == 0
 }
 
 // A stride leads from one whole state to another, by way of some that may lack files.
@@ -200,7 +210,7 @@ func (u *unitDir) tieRemovals(landing unit.Line) {
 	for _, text := range u.parkedStamps() {
 		if p := u.parked[text]; p.leadsToState() && p.stamp.Line.End() == landing.End() {
 			p.leaving.AddAll(removals.leaving)
-			delete(u.parked, "")
+			u.unpark("")
 			return
 		}
 	}
@@ -250,7 +260,7 @@ func (t *Tree) dropHollowParts(u *unitDir) {
 		return
 	}
 	for _, text := range stamps {
-		delete(u.parked, text)
+		u.unpark(text)
 		t.touch(u.top)
 	}
 }

@@ -80,7 +80,7 @@ func (t *Tree) hasNothingBeyond(u *unitDir, s *state, line unit.Line) bool {
 
 // isOutdone reports whether a whole copy of u has come from all that is in s. It pauses for a Job.
 func (w View) isOutdone(u *unitDir, s *state) bool {
-	return slices.ContainsFunc(slices.Clone(w.t.units.all), func(other *unitDir) bool {
+	return slices.ContainsFunc(slices.Clone(w.t.units.kin(u)), func(other *unitDir) bool {
 		isCopy := other != u && !other.ended && !other.unfinished && other.stamped() && other.family() == u.family()
 		return isCopy && w.t.hasNothingBeyond(u, s, other.tip.Line) && !w.showsTorn(other)
 	})

@@ -286,7 +286,7 @@ func (t *Tree) clear(u *unitDir, next []*lot, way passage) unit.Line {
 	if all := u.parked[""]; way.plain != nil {
 		all.entering, all.leaving = all.entering.Minus(way.plain.entering), all.leaving.Minus(way.plain.leaving)
 		if len(all.entering)+len(all.leaving) == 0 {
-			delete(u.parked, "")
+			u.unpark("")
 			u.late = false
 		}
 		t.unpack(u, way.plain, false)

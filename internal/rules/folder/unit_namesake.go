@@ -68,7 +68,7 @@ func (t *Tree) nameNamesakes(places []Link, rivals map[Link][]*unitDir, aside []
 			moved, stays[plain] = moved || plain.alias == "", true
 			t.show(plain, false, t.aliasFor(plain, at, given))
 			plain.aliasOf, given = at, append(given, plain.alias)
-			t.units.copies++
+			t.countCopy(plain)
 			for _, u := range all {
 				u.rivals, u.related = append(u.rivals, plain), true
 			}

@@ -31,7 +31,7 @@ func (w View) acceptDeletion(u *unitDir) {
 	}
 	for _, text := range way {
 		p := u.parked[text]
-		delete(u.parked, text)
+		u.unpark(text)
 		t.unpack(u, p, true)
 	}
 	t.releaseDeleted(u)
@@ -62,11 +62,10 @@ func (t *Tree) parkedDeletion(u *unitDir) *lot {
 // deletedAs returns a directory in which the state of u, an unchanged copy, has been deleted without its author's
 // knowing of u. It is nil if there is none. While that directory has not ended, it is u's heir instead.
 func (t *Tree) deletedAs(u *unitDir) *unitDir {
-	unchanged := u.tip.Size > 0 || u.tip.Copies > 0 && u.stamped() && u.tip.Line[0].Writer == upgrader // The upgrade also folds logs.
-	if !unchanged || u.ended || u.hidden || len(u.holds) > 0 || len(u.top.heads) != 1 || len(u.top.heads[0].Replaces) > 0 {
+	if !u.isUnchangedCopy() || u.hidden || len(u.holds) > 0 {
 		return nil
 	}
-	for _, other := range t.units.all {
+	for _, other := range t.maySharePast(u) {
 		if !other.ended || other.tip.Family != u.tip.Family && (!other.seal.Deleted || other.family() != u.tip.Family) {
 			continue
 		}
@@ -79,11 +78,24 @@ func (t *Tree) deletedAs(u *unitDir) *unitDir {
 	return nil
 }
 
+func (u *unitDir) isUnchangedCopy() bool {
+	unchanged := u.tip.Size > 0 || u.tip.Copies > 0 && u.stamped() && u.tip.Line[0].Writer == upgrader // The upgrade also folds logs.
+	return unchanged && !u.ended && len(u.top.heads) == 1 && len(u.top.heads[0].Replaces) == 0
+}
+
+// maySharePast returns the units among which deletedAs looks.
+func (t *Tree) maySharePast(u *unitDir) []*unitDir {
+	if u.tip.Family == [8]byte{} {
+		return t.units.all
+	}
+	return t.units.kin(u)
+}
+
 // mayGoAsDeleted reports whether u is an unchanged copy of a state that has been deleted in another directory. A device
 // that shows that deletion drops u, so nothing may be dropped for u's sake. It pauses for a Job.
 func (w View) mayGoAsDeleted(u *unitDir) bool {
-	return u.tip.Size > 0 && slices.ContainsFunc(slices.Clone(w.t.units.all), func(other *unitDir) bool {
-		if other == u || other.family() != u.family() {
+	return u.tip.Size > 0 && slices.ContainsFunc(slices.Clone(w.t.units.kin(u)), func(other *unitDir) bool {
+		if other == u || other.inFamily != u.inFamily { // It may have changed during a pause.
 			return false
 		}
 		w.pause()

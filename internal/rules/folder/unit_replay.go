@@ -30,7 +30,7 @@ func (t *Tree) Replay(self circle.DeviceID) (done func()) {
 				t.thaw(u)
 			}
 		}
-		t.units.unarranged = t.HasUnits()
+		t.units.unarranged, t.units.upset = t.HasUnits(), true
 		t.settleUnits()
 	}
 }
@@ -93,7 +93,7 @@ func (t *Tree) Unkeep(dots causal.Set) {
 	for _, u := range t.units.all {
 		for _, text := range u.parkedStamps() {
 			if p := u.parked[text]; p.stamp.Role >= unit.End && !u.top.exists() {
-				delete(u.parked, text)
+				u.unpark(text)
 				t.unpack(u, p, true)
 			}
 		}

@@ -32,9 +32,9 @@ func (t *Tree) isEndedForCopies(u *unitDir) bool {
 	}
 	for _, p := range u.parked {
 		keeps := func(other *unitDir) bool {
-			return other != u && !other.ended && other.family() == u.family() && other.tip.Line.Proves(p.stamp.Line)
+			return other != u && !other.ended && other.tip.Line.Proves(p.stamp.Line)
 		}
-		if p.stamp.Role >= unit.End && !slices.ContainsFunc(t.units.all, keeps) {
+		if p.stamp.Role >= unit.End && !slices.ContainsFunc(t.units.kin(u), keeps) {
 			return false
 		}
 	}
@@ -50,8 +50,8 @@ func (t *Tree) isEndedAsSpare(u *unitDir) bool {
 		s, _ := note.stamp()
 		return s.Role == unit.Spare && s.Line.Proves(u.tip.Line)
 	}
-	return slices.ContainsFunc(t.units.all, func(other *unitDir) bool {
-		return other.ended && other.family() == u.family() && other.tip.Copies > u.tip.Copies &&
+	return slices.ContainsFunc(t.units.kin(u), func(other *unitDir) bool {
+		return other.ended && other.tip.Copies > u.tip.Copies &&
 			slices.ContainsFunc(t.headsOf(FileID(other.top.id)), dropsState)
 	})
 }

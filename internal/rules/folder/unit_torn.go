@@ -47,6 +47,9 @@ func (p *lot) hasPart(v *Version) bool {
 
 // surveyAwaited is called between changes. It reports whether u's lots await any version, and whether one has been given up.
 func (t *Tree) surveyAwaited(u *unitDir) (awaits, hopeless bool) {
+	if !u.mayAwait {
+		return false, false
+	}
 	for _, p := range u.parked {
 		for _, d := range slices.Collect(p.awaits.All()) {
 			switch {
@@ -74,6 +77,7 @@ func (t *Tree) surveyAwaited(u *unitDir) (awaits, hopeless bool) {
 			}
 		}
 	}
+	u.mayAwait = awaits
 	return awaits, hopeless
 }
 
@@ -186,7 +190,7 @@ func (t *Tree) Rebuilds(waiting causal.Set) func(*Version) bool {
 			units[s.Unit] = true
 		}
 	}
-	for _, u := range t.units.all {
+	for _, u := range t.units.parking() {
 		for _, p := range u.parked {
 			if p.by.author == t.hooks.Self && p.stamp.Role == unit.Change && len(p.stamp.Line) > 0 {
 				units[u.top.id] = true

@@ -97,8 +97,8 @@ func (u *undo) hasCopyOf(line unit.Line, of, source *unitDir) bool {
 // isKeptApart reports whether a user has kept both: this side under a name of its own, and one that an undo has taken back.
 func (u *undo) isKeptApart(x *unitUndo) bool {
 	renamings := u.renamingsOf(x.top)
-	return renamings != nil && !u.itWrote(renamings[len(renamings)-1].by) && slices.ContainsFunc(u.t.units.all, func(other *unitDir) bool {
-		if other.family() != x.family() || !other.top.visible() || other.hidden || u.t.placeOf(other) == u.t.placeOf(x.unitDir) {
+	return renamings != nil && !u.itWrote(renamings[len(renamings)-1].by) && slices.ContainsFunc(u.t.units.kin(x.unitDir), func(other *unitDir) bool {
+		if !other.top.visible() || other.hidden || u.t.placeOf(other) == u.t.placeOf(x.unitDir) {
 			return false
 		}
 		taken := u.ledTo(other, other.tip.Line)

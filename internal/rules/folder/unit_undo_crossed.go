@@ -39,9 +39,7 @@ func (u *undo) isStranded(m *Meta) bool {
 func (u *undo) isLastOfIt(v *Version) bool {
 	return u.isStranded(&v.Meta) || slices.ContainsFunc(u.sourcesOf(&v.Meta), func(source *Version) bool {
 		in := u.t.outermostStamped(source.Parent, u.since)
-		return in != nil && !u.returned[in.family()] && !slices.ContainsFunc(u.t.units.all, func(kin *unitDir) bool {
-			return kin.family() == in.family() && kin.top.visible()
-		})
+		return in != nil && !u.returned[in.family()] && !slices.ContainsFunc(u.t.units.kin(in), func(kin *unitDir) bool { return kin.top.visible() })
 	})
 }
 

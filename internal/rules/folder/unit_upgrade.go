@@ -158,10 +158,9 @@ func (t *records) ledToDeletion(d causal.Dot) bool {
 
 // isFamilyCovered reports whether a checkpoint knows of any copy of u's directory. If not, no upgrade has ended what it forgets.
 func (t *Tree) isFamilyCovered(u *unitDir) bool {
-	family := u.family()
-	return slices.ContainsFunc(t.units.all, func(other *unitDir) bool {
-		return other.family() == family && (t.covered(other.last) ||
-			slices.ContainsFunc(t.headsOf(FileID(other.top.id)), func(note *Version) bool { return t.covered(note.Dot) }))
+	return slices.ContainsFunc(t.units.kin(u), func(other *unitDir) bool {
+		return t.covered(other.last) ||
+			slices.ContainsFunc(t.headsOf(FileID(other.top.id)), func(note *Version) bool { return t.covered(note.Dot) })
 	})
 }
 
@@ -219,4 +218,4 @@ func (s *stamping) afterFold(c *unitChange) unit.Line {
 }
 
 // HasDeletedCopy reports whether an upgrade's copy is to be deleted. No other chore should revive its parent first.
-func (t *Tree) HasDeletedCopy() bool { return slices.ContainsFunc(t.units.all, t.wasDeleted) }
+func (t *Tree) HasDeletedCopy() bool { return slices.ContainsFunc(t.units.watched, t.wasDeleted) }
