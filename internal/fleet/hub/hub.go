@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/heap"
 	"lockbox/internal/fleet/budget"
 	"lockbox/internal/fleet/depot"
 	"lockbox/internal/fleet/hub/register"
@@ -35,9 +36,9 @@ import (
 	"lockbox/internal/shell/link"
 )
 
-// GCPercent is the setting of the garbage collector for a process that is a
-// hub. Its heap is large and long-lived, and Go's default would let it double.
-const GCPercent = 40
+// Growth is for the garbage collector of a process that is a hub. Its heap is large and long-lived, and Go's default
+// would let it double. See journal/hub-refills.md.
+var Growth = heap.Growth{Room: 512 << 20, Least: 40, Most: 100}
 
 // Config is all that a hub runs on.
 type Config struct {

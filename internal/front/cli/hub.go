@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"runtime/debug"
 	"strconv"
 
 	"github.com/gofrs/flock"
@@ -64,7 +63,7 @@ func (c *hubCmd) Run(ctx context.Context, e *env) error {
 		return fmt.Errorf("another process is running in %s: stop it, or choose another --home", home)
 	}
 	defer lock.Close()
-	debug.SetGCPercent(hub.GCPercent)
+	go hub.Growth.Keep(ctx)
 	cfg := hub.Config{
 		File: file, Disk: disk.Dir(home), Listen: c.Listen, Metrics: c.Metrics, Network: link.Internet{}, Logger: c.logger(e),
 		Limits: hub.Limits{

@@ -4,8 +4,9 @@ import (
 	"context"
 	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"time"
+
+	"lockbox/internal/base/heap"
 )
 
 // trimWhenIdle gives memory back to the system after each burst of work, until
@@ -33,14 +34,14 @@ func awaitQuiet(ctx context.Context) bool {
 	const period, quietBytes = 2 * time.Second, 256 << 10
 	tick := time.NewTicker(period)
 	defer tick.Stop()
-	for before := metric("/gc/heap/allocs:bytes"); ; {
-		allowGrowth()
+	for before := heap.Metric("/gc/heap/allocs:bytes"); ; {
+		smallHeap.Allow()
 		select {
 		case <-ctx.Done():
 			return false
-		case <-nextCollection():
+		case <-heap.NextCollection():
 		case <-tick.C:
-			now := metric("/gc/heap/allocs:bytes")
+			now := heap.Metric("/gc/heap/allocs:bytes")
 			if now-before < quietBytes {
 				return true
 			}
@@ -49,30 +50,8 @@ func awaitQuiet(ctx context.Context) bool {
 	}
 }
 
-// allowGrowth sets how far the heap grows between collections. The usual doubling
-// has a small heap collected dozens of times a second, and a large one too seldom.
-func allowGrowth() {
-	const room, smallest = 48 << 20, 4 << 20
-	debug.SetGCPercent(int(max(40, 100*room/max(metric("/gc/heap/live:bytes"), smallest))))
-}
-
-// collectSeldom is for a command that makes much garbage with a small heap. It runs until ctx ends.
-func collectSeldom(ctx context.Context) {
-	for {
-		allowGrowth()
-		select {
-		case <-ctx.Done():
-			return
-		case <-nextCollection():
-		}
-	}
-}
-
-func nextCollection() <-chan struct{} {
-	collected := make(chan struct{})
-	runtime.AddCleanup(new([32]byte), func(c chan struct{}) { close(c) }, collected)
-	return collected
-}
+// smallHeap is for a device, and for a command that makes much garbage with a small heap.
+var smallHeap = heap.Growth{Room: 48 << 20, Least: 40, Most: 1200}
 
 // awaitGrowth returns false at the timeout, and true after the next collection
 // that the heap's growth calls for.
@@ -81,23 +60,17 @@ func nextCollection() <-chan struct{} {
 // which would be much of what an idle device costs. That needs the percentage
 // off, so a memory limit stands in for it.
 func awaitGrowth(ctx context.Context, timeout <-chan time.Time) bool {
-	held := metric("/memory/classes/total:bytes") - metric("/memory/classes/heap/released:bytes")
-	room := max(metric("/gc/heap/live:bytes"), 8<<20)
+	held := heap.Metric("/memory/classes/total:bytes") - heap.Metric("/memory/classes/heap/released:bytes")
+	room := max(heap.Metric("/gc/heap/live:bytes"), 8<<20)
 	limit := debug.SetMemoryLimit(-1)
 	debug.SetMemoryLimit(min(limit, held+room))
 	defer debug.SetMemoryLimit(limit)
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	select {
 	case <-ctx.Done():
-	case <-nextCollection():
+	case <-heap.NextCollection():
 	case <-timeout:
 		return false
 	}
 	return true
-}
-
-func metric(name string) int64 {
-	sample := []metrics.Sample{{Name: name}}
-	metrics.Read(sample)
-	return int64(sample[0].Value.Uint64())
 }

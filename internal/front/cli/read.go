@@ -31,7 +31,7 @@ func (c *getCmd) Run(ctx context.Context, e *env, client *api.Client) error {
 		}
 		return errors.Join(e.copyOut(ctx, client, c.Path, "", f), f.Close())
 	}
-	go collectSeldom(ctx)
+	go smallHeap.Keep(ctx)
 	size := func(ctx context.Context) (total int64) {
 		entries, _ := client.List(ctx, c.Path, true) // Without a total there is only no bar.
 		for _, entry := range entries {

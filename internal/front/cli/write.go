@@ -110,7 +110,7 @@ func (c *putCmd) putLocal(ctx context.Context, e *env, client *api.Client, progr
 	if err != nil {
 		return api.Change{}, err
 	}
-	go collectSeldom(ctx)
+	go smallHeap.Keep(ctx)
 	local, target = orDatabase(local, target)
 	from := api.Checkout{Local: checkoutName(local), Replace: c.Replace}
 	change, origin := client.Change(c.wait()), originOf(ctx, client, target, local)

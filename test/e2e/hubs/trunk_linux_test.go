@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime/debug"
 	"sync"
 	"time"
 
@@ -194,7 +193,7 @@ func init() {
 		err = os.MkdirAll(home, 0o700)
 	}
 	if err == nil {
-		debug.SetGCPercent(hub.GCPercent)
+		go hub.Growth.Keep(context.Background())
 		err = hub.Run(context.Background(), hub.Config{
 			File: file, Disk: disk.Dir(home), Network: trunked{conns: make(chan net.Conn, 4096)},
 			Logger: slog.New(slog.NewTextHandler(os.Stderr, nil)), Limits: hub.Limits{Devices: 1 << 20},

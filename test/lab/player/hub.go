@@ -28,6 +28,7 @@ func (p *player) playHub(parent context.Context, party faultnet.Party) error {
 	}
 	host := p.network.Host(party)
 	go p.recordUsage(ctx, name, host.Conns)
+	go hub.Growth.Keep(ctx)
 	err = hub.Run(ctx, hub.Config{
 		File: file, Disk: disk.Dir(home), Network: host, Logger: p.logger(name),
 		Ready: func() {
