@@ -51,6 +51,7 @@ type Books struct {
 	batchSize int
 	next      Ticket // of the batch
 	durable   Ticket
+	dropped   Ticket        // no journal has a commit before it
 	stuck     error         // why the batch cannot be written for now
 	moved     chan struct{} // closed when either of those changes
 }
@@ -59,12 +60,20 @@ type Books struct {
 type shelf struct {
 	tail     []part // in the journal, and perhaps not in the file
 	revision uint64 // the latest; known once the book has been read
+	slipsEnd Ticket // only commits before it have had slips
 
 	// The circle's filing lock guards these.
 	known  bool
 	size   int64  // to the end of the file's last sound block
 	filed  uint64 // the revision there
 	paired bool   // each of the file's blocks has its twin
+}
+
+// add is called with the lock.
+func (s *shelf) add(p part) {
+	if s.tail = append(s.tail, p); len(p.Slips) > 0 {
+		s.slipsEnd = p.ticket + 1
+	}
 }
 
 func fileOf(id circle.ID) string { return path.Join(booksDir, hex.EncodeToString(id[:])) }
@@ -198,7 +207,13 @@ func (b *Books) Checkpoint() error {
 	if err := errors.Join(files.Wait(), b.fsys.SyncDir(booksDir)); err != nil {
 		return err
 	}
-	return b.dropJournals(old)
+	if err := b.dropJournals(old); err != nil {
+		return err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.dropped = upTo + 1
+	return nil
 }
 
 // file appends a circle's tail to its file, as far as a ticket.

@@ -31,19 +31,24 @@ func (b *Books) Erase(ended Tenures) (err error) {
 }
 
 // eraseUnfiled blanks the slips in memory, so that none is written from now on.
-// It returns the journals, and how much of each may have some.
+// If the journals may have some, it returns how much of each.
 func (b *Books) eraseUnfiled(ended Tenures) map[string]int64 {
 	j := &b.journal
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	journaled := b.Unsound > 0 && b.dropped == 0 // Nobody knows whose slips those bytes have.
 	for id, tenures := range ended {
 		if s := b.circles[id]; s != nil {
+			journaled = journaled || s.slipsEnd > b.dropped
 			for _, p := range s.tail { // The batch has the same bytes.
 				depot.Erase(p.Slips, tenures)
 			}
 		}
+	}
+	if !journaled {
+		return nil
 	}
 	sizes := map[string]int64{}
 	for i, name := range j.names {

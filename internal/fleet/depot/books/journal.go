@@ -47,7 +47,8 @@ func (b *Books) Append(id circle.ID, pages depot.Pages) Ticket {
 	defer b.mu.Unlock()
 	s := b.circles[id]
 	p := part{circle: id, from: s.revision, to: s.revision + 1, Pages: pages, ticket: b.next}
-	s.revision, s.tail, b.batch = p.to, append(s.tail, p), append(b.batch, p)
+	s.add(p)
+	s.revision, b.batch = p.to, append(b.batch, p)
 	b.unfiled.Add(int64(pages.Size()))
 	if b.batchSize += pages.Size(); b.batchSize > longBatch {
 		pace.Poke(b.journal.due)
@@ -268,8 +269,7 @@ func (b *Books) replayFile(name string, p *packs.Packs, last bool) error {
 	}
 	for _, block := range blocks {
 		for _, part := range block.parts {
-			s := b.shelf(part.circle)
-			s.tail = append(s.tail, part)
+			b.shelf(part.circle).add(part)
 			b.unfiled.Add(int64(part.Size()))
 		}
 	}
