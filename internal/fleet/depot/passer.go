@@ -15,7 +15,7 @@ import (
 const (
 	// A visit has a line to itself, for about four round trips if it is urgent.
 	urgentVisits = 256
-	bulkVisits   = 32
+	bulkVisits   = 128
 	idleTime     = time.Minute
 	// A failure is tried again after firstPause, and then after twice as long each time.
 	firstPause  = 250 * time.Millisecond

@@ -107,7 +107,7 @@ func (s source) awaited() bool {
 
 // pullFrom asks all of the circle's keepers, since the source may have gone. It cuts short no pause after a failure.
 func (p *passer) pullFrom(s source) {
-	if !s.account.collecting.Load() {
+	if len(s.account.collecting) == 0 {
 		p.orderAll(routeKey{bulk: true, pull: true}, s.account, refillCheck, nil)
 	}
 }

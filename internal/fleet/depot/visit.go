@@ -3,12 +3,17 @@ package depot
 import (
 	"context"
 	"slices"
+	"time"
 
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
 	"lockbox/internal/shell/hub/wire"
 )
+
+// turnWait is how long a bulk visit waits for another of the same circle. One that is declined comes back
+// only after ever longer pauses, so a refill would go on long after its last byte.
+const turnWait = 30 * time.Second
 
 // hostVisits serves one visit after another.
 func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, listed func() bool) {
@@ -104,10 +109,14 @@ func (a *account) levelWith(keeper org.Key) *rules.Level {
 // collect takes what another keeper has and this one lacks.
 func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk bool) (parcel.Code, error) {
 	if bulk { // Two at once would fetch the same chunks.
-		if a.collecting.Swap(true) {
+		select {
+		case a.collecting <- struct{}{}:
+			defer func() { <-a.collecting }()
+		case <-time.After(turnWait):
 			return decline(pipe, parcel.Missing)
+		case <-ctx.Done():
+			return 0, ctx.Err()
 		}
-		defer a.collecting.Store(false)
 	}
 	number := a.visits.Add(1)
 	a.mu.Lock()

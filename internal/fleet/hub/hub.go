@@ -153,7 +153,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	s.shares = &shares{server: s, vault: vault.New(cfg.Disk, marks.Era), marks: marks}
+	s.shares = &shares{server: s, vault: vault.New(cfg.Disk, marks.Era), marks: marks, writing: make(chan struct{}, writesAtOnce)}
 	if err := s.shares.checkHome(); err != nil {
 		return err
 	}

@@ -21,8 +21,10 @@ import (
 const (
 	// pullsAtOnce hides the round trips. With few at once, a circle that two hubs
 	// offer is seldom fetched from both.
-	pullsAtOnce = 4
+	pullsAtOnce = 16
 	pullBatch   = 32
+	// A link has several batches at once only while each takes no longer than promptPull.
+	promptPull = 400 * time.Millisecond
 	// relistEvery is how often a share is compared again, though nothing should
 	// have been missed.
 	relistEvery = 5 * time.Minute
@@ -129,18 +131,24 @@ func (p *peers) pullInTurn(ctx context.Context, l *peerLink, peer *wire.Caller, 
 	offered = slices.DeleteFunc(offered, p.store.matches)
 	// Another hub may be offering the same circles, in the same order.
 	rand.Shuffle(len(offered), func(i, j int) { offered[i], offered[j] = offered[j], offered[i] })
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	batches := pace.Window{Least: 1, Most: pullsAtOnce / 2, Prompt: promptPull}
 	for batch := range slices.Chunk(offered, pullBatch) {
-		select {
-		case p.pulls <- struct{}{}:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		err := p.pull(ctx, l, peer, batch)
-		if <-p.pulls; err != nil {
-			return err
-		}
+		batches.Go(func() {
+			select {
+			case p.pulls <- struct{}{}:
+				defer func() { <-p.pulls }()
+			case <-ctx.Done():
+				return
+			}
+			if err := p.pull(ctx, l, peer, batch); err != nil {
+				fail(err)
+			}
+		})
 	}
-	return nil
+	batches.Wait()
+	return context.Cause(ctx)
 }
 
 // pull fetches and verifies the dossiers that differ from those offered.

@@ -32,8 +32,9 @@ var errNotKeeper = wire.Refuse(wire.Refilling, "it is not one of the circle's ke
 // shares keeps pieces of devices' unlock shares, and gives them back.
 type shares struct {
 	*server
-	vault *vault.Vault
-	marks *vault.Marks
+	vault   *vault.Vault
+	marks   *vault.Marks
+	writing chan struct{} // holds a token for each updateInTurn
 	// wanted has the share.Generation that each home of version 2 has just pleaded for.
 	wanted sync.Map
 	// nonces has the share.Nonce of each home that has just been given this hub's word.
@@ -111,6 +112,13 @@ func (s *shares) update(home share.Home, change func(e *vault.Entry, known bool)
 		return changed
 	}
 	return s.timed(func() error { return s.vault.Update(home, tended) })
+}
+
+// updateInTurn is update for a write of which a refill makes thousands, and which deposits must not find in their way.
+func (s *shares) updateInTurn(home share.Home, change func(e *vault.Entry, known bool) bool) error {
+	s.writing <- struct{}{}
+	defer func() { <-s.writing }()
+	return s.update(home, change)
 }
 
 // get returns a home's entry, or nil.

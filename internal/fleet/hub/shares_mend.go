@@ -2,12 +2,14 @@ package hub
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -131,12 +133,15 @@ func (s *shares) mend(ctx context.Context, m *wire.Mend) (unfinished bool) {
 // that both have, which backups of the home need. If one falls silent it keeps none of those, so that it asks again.
 func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLink, named [2]org.Key) (unfinished bool) {
 	ask := func(below share.Generation) (parts [2]*wire.Part, err error) {
+		var calls sync.WaitGroup
+		var errs [2]error
 		for i, l := range partners {
-			if parts[i], err = s.askPart(ctx, l, &wire.AskPart{Home: m.Home, Partner: named[i], Below: below}); err != nil {
-				return parts, err
-			}
+			calls.Go(func() {
+				parts[i], errs[i] = s.askPart(ctx, l, &wire.AskPart{Home: m.Home, Partner: named[i], Below: below})
+			})
 		}
-		return parts, nil
+		calls.Wait()
+		return parts, cmp.Or(errs[0], errs[1])
 	}
 	silent := func(err error) bool { return err != nil && !wire.Refused(err, wire.Denied) }
 	parts, err := ask(0)
@@ -148,6 +153,10 @@ func (s *shares) mendFrom(ctx context.Context, m *wire.Mend, partners [2]*peerLi
 		return false
 	}
 	deposits := []share.Deposit{*own}
+	if ticket, _ := own.Ticket.Peek(); ticket.ForStandby() { // It has one generation.
+		s.keepMended(ctx, deposits, checked)
+		return false
+	}
 	for below, rounds := share.Generation(math.MaxInt64), 0; below > 0 && rounds < 2*vault.MaxDisplaced; rounds++ {
 		if parts, err = ask(below); err != nil {
 			break
@@ -196,8 +205,8 @@ func (s *shares) keepMended(ctx context.Context, deposits []share.Deposit, check
 	ticket, _ := deposits[0].Ticket.Peek()
 	r := s.store.open(ticket.Home.Circle)
 	defer s.store.release(r)
-	s.peers.consult(ctx, r) // Each release asks again, and needs to be sure.
-	err := s.update(ticket.Home, func(e *vault.Entry, _ bool) bool {
+	s.peers.check(ctx, r) // Each release asks again, and needs to be sure.
+	err := s.updateInTurn(ticket.Home, func(e *vault.Entry, _ bool) bool {
 		if !entitled(r.dossier().Log, ticket) {
 			return false
 		} else if !lacks(e, ticket.Generation) {

@@ -20,6 +20,14 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
+// A mend is two or three round trips between sites. More are begun at once only while they end promptly,
+// since their answers share a link with evictions, and on a slow one would come too late to be used.
+const (
+	mendsAtOnce  = 512
+	promptMend   = time.Second
+	writesAtOnce = 16
+)
+
 // lacking says why the hub may not have all its pieces yet, or returns nil.
 func (s *shares) lacking() error {
 	if !s.memory.Filled() {
@@ -148,13 +156,12 @@ func testimonies(ctx context.Context, peer *wire.Caller, homes []share.Home) map
 func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.Home, sure bool) {
 	holdings, sure := s.holdings(ctx, homes)
 	var mu sync.Mutex
-	var mends errgroup.Group
-	mends.SetLimit(homesAtOnce)
+	mends := pace.Window{Least: homesAtOnce, Most: mendsAtOnce, Prompt: promptMend}
 	for home, h := range holdings {
 		if h.sound+h.absent+h.silent < share.Needed(s.list.get()) {
 			continue
 		}
-		mends.Go(func() error {
+		mends.Go(func() {
 			unfinished := true
 			if h.absent+h.silent == 0 {
 				unfinished = s.mend(ctx, &wire.Mend{Home: home, Generation: h.generation})
@@ -164,10 +171,9 @@ func (s *shares) refill(ctx context.Context, homes []share.Home) (owed []share.H
 				defer mu.Unlock()
 				owed = append(owed, home)
 			}
-			return nil
 		})
 	}
-	_ = mends.Wait()
+	mends.Wait()
 	return owed, sure
 }
 

@@ -132,7 +132,7 @@ func (s *shares) recallStandby(ctx context.Context, r *room, t share.Ticket) err
 	}
 	all, _ := s.survey(ctx, r, &wire.ListStandbys{Homes: []share.Home{t.Home}})
 	told := all.Of(t.Home)
-	return s.update(t.Home, func(e *vault.Entry, _ bool) bool {
+	return s.updateInTurn(t.Home, func(e *vault.Entry, _ bool) bool {
 		if e.Standby == nil {
 			return false
 		}
