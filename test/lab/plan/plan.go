@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -225,8 +224,7 @@ func (w *Workload) hubKills(hub, hubs int) []Fault {
 		if o.Region != "" {
 			first, count = w.hubsOf(o.Region)
 		}
-		// The allowance keeps a product such as 0.1 × 30 from rounding up to 4.
-		if hub >= first && float64(hub-first) < math.Ceil(o.Share*float64(count)-1e-9) {
+		if Among(hub-first, o.Share, count) {
 			faults = append(faults, Fault{Do: Kill, On: hub, From: o.At.Time(), To: min(o.At+o.For, w.Duration).Time(), Disk: o.Disk})
 		}
 	}

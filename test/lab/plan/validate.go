@@ -72,6 +72,11 @@ func (w *Workload) Validate() error {
 		p.need(within(o.At, 0, w.Duration) && within(o.For, 0, maxSeconds) && within(o.Share, 0, 1) && (o.Disk == Kept || o.Disk == Empty),
 			"outage %d needs at_s within the load, for_s of 0 or more, a share from 0 to 1, and a disk of %q or %q", i, Kept, Empty)
 	}
+	for i, s := range w.Slowdowns {
+		p.need(s.At >= 0 && within(s.For, 0, w.Duration-s.At) && within(s.Speed, 0.01, 1) && within(s.Hubs, 0, 1) && within(s.Devices, 0, 1),
+			"slowdown %d needs at_s and for_s within the load, a speed from 0.01 to 1, and shares of hubs and devices from 0 to 1", i)
+		p.need(i == 0 || s.At >= w.Slowdowns[i-1].At+w.Slowdowns[i-1].For, "slowdown %d begins before the last has ended", i)
+	}
 	return errors.Join(p...)
 }
 

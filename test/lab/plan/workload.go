@@ -23,6 +23,8 @@ type Workload struct {
 	Scenes   []Scene  `json:"scenes"`
 	Outages  []Outage `json:"outages"`
 
+	Slowdowns []Slowdown `json:"slowdowns,omitempty"`
+
 	Day         Seconds    `json:"day_s" format:"2"`
 	Regions     []Region   `json:"regions" format:"2"`
 	AdminRegion string     `json:"admin_region" format:"2"`
@@ -129,6 +131,22 @@ type Outage struct {
 	Disk  Disk    `json:"disk"`
 	// Region, if set, has the only hubs that count.
 	Region string `json:"region,omitempty" format:"2"`
+}
+
+// Slowdown lets some processes run for only a share of the time, as a host does that has too many guests.
+type Slowdown struct {
+	At    Seconds `json:"at_s"`
+	For   Seconds `json:"for_s"`
+	Speed float64 `json:"speed"`
+	// Hubs is the share of the hubs that it takes, from the first. Devices is that of each machine's processes with devices.
+	Hubs    float64 `json:"hubs"`
+	Devices float64 `json:"devices"`
+}
+
+// Among reports whether a place is in the first share of so many.
+// The allowance keeps a product such as 0.1 × 30 from rounding up to 4.
+func Among(place int, share float64, count int) bool {
+	return place >= 0 && float64(place) < math.Ceil(share*float64(count)-1e-9)
 }
 
 // Region is a part of the world, with its hubs and its local time.

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -23,7 +24,7 @@ import (
 )
 
 // process is a seat on this shard, through all its kills and restarts. It
-// implements stage.Victim. One goroutine at a time uses it.
+// implements stage.Victim. One goroutine at a time uses it, apart from slowDown's.
 type process struct {
 	s       *shard
 	index   int
@@ -34,6 +35,7 @@ type process struct {
 	socket, packets *os.File
 	status          atomic.Pointer[stage.Status]
 	child           *child
+	brake           brake
 }
 
 // child is one running process.
@@ -88,6 +90,7 @@ func (p *process) Start() error {
 		return err
 	}
 	p.child = c
+	p.brake.fit(c.cmd.Process)
 	p.status.Store(&stage.Status{Waiting: "a process that is starting"})
 	go p.follow(c, output)
 	brief := p.s.brief
@@ -104,13 +107,12 @@ func (p *process) cores() int {
 	} else if p.s.Signals || p.s.Mount {
 		return 0
 	}
-	sharers := 0
-	for _, other := range p.s.processes {
-		if other.parties[0].IsDevice() {
-			sharers++
-		}
-	}
+	sharers := len(p.s.withDevices())
 	return max(2, (runtime.GOMAXPROCS(0)+sharers-1)/sharers) // With one, a garbage collection would stall them all.
+}
+
+func (s *shard) withDevices() []*process {
+	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return !p.parties[0].IsDevice() })
 }
 
 func (p *process) order(o stage.Order) {
@@ -171,12 +173,12 @@ func (p *process) Kill(disk plan.Disk) error {
 
 func (p *process) Pause() error {
 	defer p.note(record.Down, "")
-	return p.child.cmd.Process.Signal(stopSignal)
+	return p.brake.pause(true)
 }
 
 func (p *process) Resume() error {
 	p.note(record.Up, "")
-	return p.child.cmd.Process.Signal(continueSignal)
+	return p.brake.pause(false)
 }
 
 func (p *process) finish(ctx context.Context) {

@@ -174,6 +174,7 @@ func (s *shard) run(ctx context.Context) ([]string, error) {
 	var faults sync.WaitGroup
 	for _, p := range s.processes {
 		faults.Go(func() { s.check(stage.Endure(ctx, s.clock, p, p.faults)) })
+		faults.Go(func() { p.slowDown(ctx) })
 	}
 	faults.Wait()
 	s.settle(ctx)
