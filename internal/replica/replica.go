@@ -132,6 +132,7 @@ type Replica struct {
 
 	health      health
 	clock       *clock.Clock[Topic]
+	waiters     [levelCount]clock.Crowd // for receipts
 	alarms      [JobCount]clock.Alarm
 	archive     archive
 	author      author
