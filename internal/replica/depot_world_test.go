@@ -26,6 +26,8 @@ type line struct {
 	short bool
 	// bare has it lack every chunk.
 	bare bool
+	// busy has it answer nothing for now.
+	busy bool
 	// ahead is how many more frames it reads before it hands any over.
 	ahead int
 	err   error
@@ -55,7 +57,7 @@ func (l *line) step() (busy bool) {
 }
 
 func (l *line) pull(conn *hub.Conn) (frames [][]byte) {
-	for len(frames) <= l.ahead {
+	for !l.busy && len(frames) <= l.ahead {
 		frame := conn.Pull()
 		if frame == nil {
 			break
