@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +41,8 @@ type Hub struct {
 	Depot      depot.Options
 	MayFail    bool // its disk is meant to
 	Stop       func()
+	// Lag is how long it waits for a processor, each time that it has used up a round of its budget.
+	Lag atomic.Int64
 
 	org  *Org
 	file []byte
@@ -110,6 +114,7 @@ func (h *Hub) Start() {
 	t := h.org.t
 	ctx, cancel := context.WithCancel(t.Context())
 	cfg := hub.Config{File: h.file, Disk: h.Disk, Network: h.org.Host(h.Host), Limits: h.org.Limits, Depot: h.Depot, Metrics: ":9400"}
+	cfg.Yield = func() { runtime.Gosched(); time.Sleep(time.Duration(h.Lag.Load())) }
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := hub.Run(ctx, cfg); err != nil && !h.MayFail {

@@ -12,47 +12,55 @@ import (
 	"time"
 )
 
-// A Kind of work has an equal share with each other kind that is waiting.
+// A Kind of work has a queue of its own, and a share among the kinds that are waiting.
 type Kind int
 
 // The kinds.
 const (
 	Handshake Kind = iota
-	Urgent         // a depot's small saves and listings
-	Bulk           // and its large files
+	Collect        // members' listings, and their requests for what is small
+	Deposit        // the start of each of their small saves
+	Begun          // the rest of those, and their passing between keepers
+	Bulk           // large files
 	Relay
 	kinds
 )
+
+// shares has what is begun end more quickly than more begins, though each save comes to three keepers. So a save waits once, and
+// the backlog stays at the devices, where it costs a hub nothing. A handshake that waited long would be given up, and made again.
+var shares = [kinds]time.Duration{Handshake: 4, Collect: 2, Deposit: 1, Begun: 4, Bulk: 2, Relay: 2}
 
 const (
 	// round is how much work is let in each time that a processor has come to the end of its queue.
 	round = 4 * time.Millisecond
 	// turn is the least that a Tab spends. It is about what a small deposit costs.
 	turn = 500 * time.Microsecond
-	// A budget is short for shortFor after some work has waited longWait.
-	longWait, shortFor = 50 * time.Millisecond, 2 * time.Second
+	// meanwhileEvery is twice as often as a device looks for a sign of life.
+	meanwhileEvery = time.Second
 )
 
 // A Budget is safe for concurrent use. The zero Budget is ready.
 type Budget struct {
 	// Waits counts the times that work has been held back.
 	Waits atomic.Int64
-
-	shortUntil atomic.Pointer[time.Time]
+	// Yield waits for a processor. If nil, it goes through the process's run queue.
+	Yield func()
 
 	mu     sync.Mutex
 	spent  time.Duration // in this round; once that is over, a goroutine is on its way to begin the next
 	queues [kinds]queue
 	served time.Duration // the given of the queue that was served last
+	load   load
 }
 
 type queue struct {
 	waiting []waiter
-	given   time.Duration
+	given   time.Duration // for each share
 }
 
 type waiter struct {
 	cost time.Duration
+	came time.Time
 	turn chan struct{}
 }
 
@@ -66,6 +74,9 @@ const (
 // A Tab lets one goroutine take several small steps in a turn, so that what has come together shares
 // its writes and syncs. The zero Tab is ready.
 type Tab struct {
+	// Meanwhile, unless nil, is called at each meanwhileEvery of a wait.
+	Meanwhile func()
+
 	left  time.Duration
 	until time.Time
 }
@@ -75,43 +86,54 @@ func (t *Tab) Step(b *Budget, kind Kind, bytes int) {
 	cost := stepCost + time.Duration(bytes)*byteCost
 	if t.left < cost || time.Now().After(t.until) {
 		t.left = max(cost, turn)
-		b.Spend(kind, t.left)
+		t.await(b.ask(kind, t.left))
 		t.until = time.Now().Add(round)
 	}
 	t.left -= cost
 }
 
+func (t *Tab) await(turn <-chan struct{}) {
+	for turn != nil {
+		var due <-chan time.Time
+		if t.Meanwhile != nil {
+			due = time.After(meanwhileEvery)
+		}
+		select {
+		case <-turn:
+			return
+		case <-due:
+			t.Meanwhile()
+		}
+	}
+}
+
 // Spend returns when some work may begin. It waits only for a processor, so nothing need be given back.
-func (b *Budget) Spend(kind Kind, cost time.Duration) {
+func (b *Budget) Spend(kind Kind, cost time.Duration) { new(Tab).await(b.ask(kind, cost)) }
+
+// ask returns nil if some work may begin now, and otherwise a channel that closes when it may.
+func (b *Budget) ask(kind Kind, cost time.Duration) <-chan struct{} {
 	b.mu.Lock()
+	defer b.mu.Unlock()
 	if b.spent < round {
 		if b.spent += cost; b.spent >= round {
 			go b.turnRounds()
 		}
-		b.mu.Unlock()
-		return
+		return nil
 	}
-	q, w := &b.queues[kind], waiter{cost, make(chan struct{})}
+	q, w := &b.queues[kind], waiter{cost, time.Now(), make(chan struct{})}
 	q.waiting, q.given = append(q.waiting, w), max(q.given, b.served) // Being idle earns nothing.
-	b.mu.Unlock()
 	b.Waits.Add(1)
-	began := time.Now()
-	<-w.turn
-	if time.Since(began) >= longWait {
-		b.shortUntil.Store(new(time.Now().Add(shortFor)))
-	}
-}
-
-// Short reports whether work has lately had to wait long for a processor.
-func (b *Budget) Short() bool {
-	until := b.shortUntil.Load()
-	return until != nil && time.Now().Before(*until)
+	return w.turn
 }
 
 // turnRounds goes to the back of the run queue before each round, and returns after one that is not used up.
 func (b *Budget) turnRounds() {
+	yield := runtime.Gosched
+	if b.Yield != nil {
+		yield = b.Yield
+	}
 	for full := true; full; {
-		runtime.Gosched()
+		yield()
 		full = b.beginRound()
 	}
 }
@@ -120,24 +142,26 @@ func (b *Budget) beginRound() (full bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.spent = 0; b.spent < round; {
-		q := b.next()
-		if q == nil {
+		kind, ok := b.next()
+		if !ok {
 			return false
 		}
+		q := &b.queues[kind]
 		w := q.waiting[0]
 		q.waiting, b.served = q.waiting[1:], q.given
-		q.given, b.spent = q.given+w.cost, b.spent+w.cost
+		q.given, b.spent = q.given+w.cost/shares[kind], b.spent+w.cost
+		b.load.note(kind, w.came)
 		close(w.turn)
 	}
 	return true
 }
 
-// next returns the queue that has been given least of those that wait, or nil.
-func (b *Budget) next() (least *queue) {
-	for i := range b.queues {
-		if q := &b.queues[i]; len(q.waiting) > 0 && (least == nil || q.given < least.given) {
-			least = q
+// next returns the kind that has been given least of those that wait, if any does.
+func (b *Budget) next() (least Kind, ok bool) {
+	for kind := range kinds {
+		if q := &b.queues[kind]; len(q.waiting) > 0 && (!ok || q.given < b.queues[least].given) {
+			least, ok = kind, true
 		}
 	}
-	return least
+	return least, ok
 }

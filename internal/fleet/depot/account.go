@@ -56,6 +56,8 @@ type account struct {
 	shortfalls map[org.Key]int          // visits to each hub that have found bytes missing, since the last whole one
 	levels     map[org.Key]*rules.Level // with each other keeper
 
+	sentAway map[circle.DeviceID]time.Time // see sendAway
+
 	offeredTo parcel.Cursor // the other keepers have been offered all up to here
 	fresh     parcel.ID     // a member has deposited it since
 	relaying  bool          // the passer will offer the rest

@@ -59,7 +59,7 @@ func (in *inbox) add(ctx context.Context, notice []byte) error {
 			pace.GrowStack()
 			var tab budget.Tab
 			for next := (received{o, len(notice)}); next.Offer != nil; {
-				tab.Step(in.depot.budget, budget.Urgent, next.size)
+				tab.Step(in.depot.budget, budget.Begun, next.size)
 				level, ticket := in.take(ctx, next.Offer)
 				next = in.finish(next.Circle, level, ticket)
 			}

@@ -14,7 +14,9 @@ const urgentShare = 2 << 20
 // intake is a talk's state for what it reads. What comes in the urgent lane enters the book at once, and is synced with the journal.
 type intake struct {
 	buf     []byte
-	urgent  int // bytes put since the talk last waited for a commit
+	urgent  int  // bytes put since the talk last waited for a commit
+	heard   bool // a frame has come
+	begun   bool // the last frame was part of a deposit, and not its last
 	pending pending
 	tab     budget.Tab
 }
@@ -29,17 +31,35 @@ func (t *talk) read() (in rules.Input, err error) {
 	if t.bulk { // The rest are mostly idle, and keep no buffer.
 		t.intake.buf = frame
 	}
-	t.spend(&t.intake.tab, len(frame))
+	t.awaitTurn(frame)
 	return rules.Read(&t.codec, frame), nil
 }
 
-// spend waits for the talk's turn at a step that moves so many bytes.
-func (t *talk) spend(tab *budget.Tab, bytes int) {
-	kind := budget.Urgent
-	if t.bulk {
-		kind = budget.Bulk
+// awaitTurn has a member's deposit wait behind the others' only once, and its requests not at all.
+func (t *talk) awaitTurn(frame []byte) {
+	t.sendAway(!t.intake.heard)
+	kind := t.queue()
+	brings, more := parcel.Brings(frame)
+	switch {
+	case kind != budget.Collect || !brings:
+	case t.intake.begun:
+		kind = budget.Begun
+	default:
+		kind = budget.Deposit
 	}
-	tab.Step(t.account.depot.budget, kind, bytes)
+	t.intake.heard, t.intake.begun = true, more
+	t.intake.tab.Step(t.account.depot.budget, kind, len(frame))
+}
+
+// queue returns where the talk waits for its turn, but for a member's deposits.
+func (t *talk) queue() budget.Kind {
+	switch {
+	case t.bulk:
+		return budget.Bulk
+	case t.withKeeper():
+		return budget.Begun
+	}
+	return budget.Collect
 }
 
 func (t *talk) take(ctx context.Context, in rules.Input) error {

@@ -11,7 +11,7 @@ import (
 const complaintPause = 10 * time.Second
 
 type counts struct {
-	deposits, bytesIn, bytesOut, visits, offers, loads, losses, failures atomic.Int64
+	deposits, bytesIn, bytesOut, visits, offers, loads, losses, failures, sentAway atomic.Int64
 
 	refusals      [1 << 8]atomic.Int64 // by code, with room for any
 	lastComplaint atomic.Int64
@@ -55,6 +55,7 @@ func (d *Depot) Metrics() []Metric {
 		{"depot_deposits_total", c.deposits.Load(), "Parcels taken from devices."},
 		{"depot_full_total", c.refusals[parcel.Full].Load(), "Refusals for want of quota or disk."},
 		{"depot_bad_total", c.refusals[parcel.Bad].Load() + c.refusals[parcel.TooLarge].Load() + c.refusals[parcel.Broken].Load(), "Refusals of what is malformed or too large."},
+		{"depot_sent_away_total", c.sentAway.Load(), "Devices sent to another keeper, because this hub is short of CPU and that one is not."},
 		{"depot_received_bytes_total", c.bytesIn.Load(), "Bytes from devices and keepers."},
 		{"depot_sent_bytes_total", c.bytesOut.Load(), "Bytes to devices and keepers."},
 		{"depot_visits_total", c.visits.Load(), "Visits made to other keepers."},

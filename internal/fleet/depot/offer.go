@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/fleet/budget"
 	rules "lockbox/internal/rules/depot"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/parcel"
@@ -208,7 +209,9 @@ func (p *passer) dueRelays() (due []relay, next time.Time) {
 	return due, next
 }
 
+// relay seldom brings news, so under load it waits with the deposits, and one then serves for many.
 func (p *passer) relay(a *account) {
+	new(budget.Tab).Step(p.depot.budget, budget.Deposit, 0)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	err := a.useLocked(secondHand, func(*rules.Book) {})

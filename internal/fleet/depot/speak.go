@@ -47,7 +47,7 @@ func (t *talk) speak(ctx context.Context) (over bool, err error) {
 			}
 		}
 		if size > 0 {
-			t.spend(&tab, size)
+			tab.Step(t.account.depot.budget, t.queue(), size)
 		}
 		s := scratchFor(size) // Only now, or every talk that waits for a commit would hold one.
 		if err == nil {

@@ -21,6 +21,8 @@ const (
 	personalQuota = 1 << 50
 	// wakingTime is how long a hub that has stood still needs the keepers' answer, whatever it knew before.
 	wakingTime = time.Minute
+	// calmFor is how long a Calm holds. The next is due after renewEvery.
+	calmFor = renewEvery * 3 / 2
 )
 
 // depotHost is the hub as its depot sees it.
@@ -105,6 +107,20 @@ func (h depotHost) Inventories(log *circle.Log) (quota int64, closed bool) {
 func (h depotHost) Reaches(key org.Key) bool {
 	l := h.peers.roster.Load().link(key)
 	return l != nil && l.answers() && !l.overdue()
+}
+
+func (h depotHost) Calm(key org.Key) bool {
+	l := h.peers.roster.Load().link(key)
+	if l == nil {
+		return false
+	}
+	at := l.calmAt.Load()
+	return at != nil && time.Since(*at) < calmFor
+}
+
+// hasTime reports whether the depot could take devices from a keeper that is swamped.
+func (h depotHost) hasTime() bool {
+	return h.unready() == nil && h.budget.State().Calm && h.depot.Takes()
 }
 
 func (h depotHost) Dial(ctx context.Context, key org.Key) (*wire.Pipe, error) {

@@ -51,6 +51,7 @@ type Config struct {
 	Limits  Limits
 	Depot   depot.Options
 	Ready   func() // if not nil, called once the hub has refilled
+	Yield   func() // as in budget.Budget
 
 	Personal *Personal // if not nil, it takes the place of File
 }
@@ -127,6 +128,7 @@ func Run(ctx context.Context, cfg Config) error {
 		addr: hubs.Hubs[slices.IndexFunc(hubs.Hubs, func(h org.Hub) bool { return h.Key == org.KeyOf(key) })].Addr,
 		log:  cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler)),
 	}
+	s.budget.Yield = cfg.Yield
 	// Listening comes before loading, so that a hub which restarts beside this
 	// one waits for it instead of taking it for down.
 	listener, err := s.listen(cfg.Listen)

@@ -62,6 +62,7 @@ type peerLink struct {
 	in     atomic.Pointer[wire.Conn]
 	// silentSince counts while out is nil.
 	silentSince atomic.Pointer[time.Time]
+	calmAt      atomic.Pointer[time.Time] // when it last said Calm
 	relied      atomic.Pointer[reliance]
 	pledge      *pledge
 	inquiries   inquiries
@@ -271,6 +272,8 @@ func (p *peers) notice(l *peerLink, c *wire.Conn, m wire.Message) error {
 	switch m := m.(type) {
 	case *wire.Hubs:
 		p.list.learn(m.List)
+	case *wire.Calm:
+		l.calmAt.Store(new(time.Now()))
 	case *wire.Fence:
 		c.Send(m)
 	case *wire.Whole:

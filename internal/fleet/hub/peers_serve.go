@@ -61,6 +61,9 @@ func (p *peers) handle(ctx context.Context, l *peerLink, c *wire.Conn, call uint
 	switch m := m.(type) {
 	case *wire.Ping:
 		c.Send(m)
+		if !c.Before6() && (depotHost{p.server}).hasTime() {
+			c.Send(&wire.Calm{})
+		}
 	case *wire.Promise:
 		reply(p.promise(l, m))
 	case *wire.Spend:

@@ -178,7 +178,7 @@ func (t *turns) mayWait() bool {
 }
 
 // busy reports whether the hub should take on no work that can be left.
-func (t *turns) busy() bool { return t.mayWait() || t.budget.Short() }
+func (t *turns) busy() bool { return t.mayWait() || t.budget.State().Short }
 
 // hold keeps a client in line for another turnWait, or drops it.
 func (t *turns) hold(w *waiter) {

@@ -70,6 +70,12 @@ func (c *Codec) Parse(b []byte) (Frame, error) {
 // IsChunk reports whether Parse, unless it fails, makes a *Chunk of a frame.
 func IsChunk(frame []byte) bool { return len(frame) > 0 && frame[0] == kindChunk }
 
+// Brings reports whether a frame is part of a deposit, and whether more of that must follow.
+func Brings(frame []byte) (part, more bool) {
+	more = len(frame) > 0 && (frame[0] == kindChunk || frame[0] == kindList)
+	return more || len(frame) > 0 && frame[0] == kindDeposit, more
+}
+
 func (c *Codec) read(r *compact.Reader) Frame {
 	chunks := func() []content.ChunkID { return readIDs[content.ChunkID](r, MaxIDs) }
 	switch r.Byte() {

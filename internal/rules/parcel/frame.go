@@ -149,7 +149,7 @@ type Code uint8
 const (
 	Stale       Code = 1 + iota // the epochs differ: exchange logs with the hub, and start again
 	Denied                      // the caller is no member
-	Behind                      // the hub has not caught up, or does not keep the circle: try another
+	Behind                      // the hub has not caught up, is swamped, or does not keep the circle: try another
 	Unavailable                 // it has no depot, or its store fails: try another
 	Broken                      // the caller broke the protocol
 	Missing                     // send the Chunks, or do without the Bases, and deposit again
@@ -163,7 +163,7 @@ const (
 var reasons = [...]string{
 	Stale:       "the depot has another membership log",
 	Denied:      "the depot serves only the circle's members",
-	Behind:      "the hub has not caught up with this circle, or is not one of its keepers",
+	Behind:      "the hub has not caught up with this circle, is too busy, or is not one of its keepers",
 	Unavailable: "the hub has no depot, or cannot reach its store",
 	Broken:      "the depot was sent something that it cannot read",
 	Missing:     "the depot lacks something that the parcel needs",

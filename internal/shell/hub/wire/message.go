@@ -68,6 +68,7 @@ var kinds = []Message{
 	&AskArrivals{}, &Arrivals{},
 	&Spent{},
 	&CheckStore{},
+	&Calm{},
 }
 
 var kindOf = func() map[reflect.Type]byte {

@@ -104,6 +104,11 @@ type Fence struct {
 	Number uint64
 }
 
+// Calm follows the echo of another hub's Ping, if the sender's depot has time for more devices.
+type Calm struct {
+	_ struct{} `cbor:",toarray"`
+}
+
 // Handover asks a keeper whether it holds all of some dossiers, which the
 // caller means to forget.
 type Handover struct {
