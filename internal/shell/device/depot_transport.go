@@ -21,7 +21,7 @@ const (
 	politeTries = 3
 	// A call on TCP tries QUIC again after firstUpgrade, and then ever less often. For its first idleUpgrade, a try
 	// also waits for a frame of over firstFlight, which has cost TCP a round trip more.
-	firstUpgrade, lastUpgrade, idleUpgrade = time.Minute, time.Hour, 10 * time.Minute
+	firstUpgrade, lastUpgrade, idleUpgrade = 4 * time.Second, time.Hour, 10 * time.Minute
 	firstFlight                            = 12 << 10
 )
 
