@@ -43,6 +43,7 @@ type Gate struct {
 	since time.Time // when it first shut
 	opens time.Time // for the first rank
 	pause time.Duration
+	lag   time.Duration // as last measured
 }
 
 // Lag returns the process's wait for a processor. It takes a second look before it reports a long wait, since the system may only have paused the process.
@@ -75,6 +76,16 @@ func (g *Gate) Try(rank Rank) time.Duration {
 // Idle reports whether the process has time for a connection that it will probably not need. It takes as long as the lag.
 func (g *Gate) Idle() bool { return g == nil || g.left(ToSpares) == 0 && g.measure() < idleLag }
 
+// LastLag returns the wait for a processor that Try has last found.
+func (g *Gate) LastLag() time.Duration {
+	if g == nil {
+		return 0
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.lag
+}
+
 func (g *Gate) measure() time.Duration {
 	if g.Lag != nil {
 		return g.Lag()
@@ -92,6 +103,7 @@ func (g *Gate) note(lag time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
+	g.lag = lag
 	if now.Sub(g.opens) > longestShut {
 		g.since, g.pause = now, 0
 	}

@@ -78,8 +78,8 @@ func promote(keepers []org.Hub, wanted func(org.Hub) bool) {
 }
 
 // hedge dials the next keeper beside one whose handshake is overdue. That costs nothing if the next is busy too.
-func (c *depotCaller) hedge(dialling context.Context, l *depotLink, keeper org.Hub, rivals []org.Hub) {
-	if len(rivals) > 0 && pace.Sleep(dialling, c.hub.DepotDue(keeper)) && c.gate.Idle() {
+func (c *depotCaller) hedge(dialling context.Context, l *depotLink, rivals []org.Hub) {
+	if len(rivals) > 0 && c.hub.AwaitOverdue(dialling) && c.gate.Idle() {
 		c.challenge(wire.Optionally(dialling), l, rivals, errMute, func() bool { return dialling.Err() == nil })
 	}
 }

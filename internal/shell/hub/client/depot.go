@@ -18,8 +18,10 @@ import (
 const (
 	// quicLead is the least that QUIC has to itself, unless it failed last time. It covers a first packet that is lost.
 	quicLead = 300 * time.Millisecond
-	// firstDial is how long a keeper that has not been dialled before may take, before another is tried beside it.
-	firstDial = quicLead + 200*time.Millisecond
+	// A busy process adds its lag so many times, up to busyLead. It would only make TCP's handshake as late.
+	lagsInLead, busyLead = 30, 2 * time.Second
+	// dialDue is how long a keeper may take, before another is tried beside it.
+	dialDue = quicLead + 200*time.Millisecond
 	// closeBy is the round trip below which a hub is on the same LAN, where TCP is as quick and costs less.
 	closeBy = 2 * time.Millisecond
 	// A path may pass QUIC's handshake and then drop it. After two such ends within udpRelapse, UDP is left alone for udpRest.
@@ -34,8 +36,8 @@ type udpWays struct {
 	to map[org.Key]udpWay
 	// silentAt is when a hub last fell silent on it.
 	silentAt, restsTo time.Time
-	// blocked says that a hub which answers by TCP has been silent on it, and that none has answered since.
-	blocked bool
+	// heard says that a hub has sent a datagram on this network, and blocked that one has answered only by TCP while none had.
+	heard, blocked bool
 }
 
 // A udpWay is how the last handshake with one hub went.
@@ -62,10 +64,21 @@ func (u *udpWays) note(hub org.Hub, way udpWay) {
 	u.to[hub.Key] = way
 }
 
-func (u *udpWays) noteBlocked(blocked bool) {
+// noteHeard is told true at each datagram from a hub, and false when the network may be another.
+func (u *udpWays) noteHeard(heard bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.blocked = blocked
+	u.heard, u.blocked = heard, u.blocked && !heard
+}
+
+// noteOutrun says that TCP has answered first, though QUIC had a lead.
+func (u *udpWays) noteOutrun(hub org.Hub, slowly bool) {
+	way := u.of(hub)
+	way.busy = way.busy || slowly
+	u.note(hub, way)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.blocked = !u.heard
 }
 
 func (u *udpWays) noteSilence() {
@@ -120,20 +133,16 @@ func (c *Client) MissedQUIC(keeper org.Hub) bool {
 	return !way.silent && !way.busy
 }
 
-// DepotDue returns how long DialDepot takes at most, if the keeper is well and no packet is lost.
-func (c *Client) DepotDue(keeper org.Hub) time.Duration {
-	if took, known := c.dialTimes.Load(keeper.Key); known {
-		return 2*took.(time.Duration) + hedgeSlack
+// AwaitOverdue returns once a keeper that has just been dialled is slow to answer, or the device's search for a hub has
+// found it so. It reports whether that was before ctx ended.
+func (c *Client) AwaitOverdue(ctx context.Context) bool {
+	pace.Drain(c.hedged)
+	select {
+	case <-c.hedged:
+	case <-time.After(dialDue):
+	case <-ctx.Done():
 	}
-	return firstDial
-}
-
-// noteDialTime keeps how long a dial usually takes. One slow one raises that only a little.
-func (c *Client) noteDialTime(keeper org.Hub, took time.Duration) {
-	if usual, known := c.dialTimes.Load(keeper.Key); known {
-		took = min(took, usual.(time.Duration)*3/2)
-	}
-	c.dialTimes.Store(keeper.Key, took)
+	return ctx.Err() == nil
 }
 
 // DialAnyDepot is DialDepot for the first of some keepers to answer. Each has a lead over the next.
@@ -154,24 +163,23 @@ func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	way, began := c.udp.of(keeper), time.Now()
-	pipe, err := firstPipe(ctx, way.lead(),
-		func(ctx context.Context) (*wire.Pipe, error) { return c.dialLanes(ctx, keeper) },
+	lead := way.lead()
+	if !way.silent {
+		lead += min(lagsInLead*c.cfg.Gate.LastLag(), busyLead)
+	}
+	pipe, err := firstPipe(ctx, lead,
+		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
 		func(ctx context.Context) (*wire.Pipe, error) {
 			pipe, err := c.DialDepotByTCP(ctx, keeper)
-			if err != nil && !timedOut(err) {
+			if timeout, ok := errors.AsType[net.Error](err); err != nil && (!ok || !timeout.Timeout()) {
 				cancel() // The hub is down, and UDP would show that only by its silence.
 			}
 			return pipe, err
 		})
-	if err != nil {
-		return nil, err
+	if err == nil && pipe.Lanes() == nil && !way.silent {
+		c.udp.noteOutrun(keeper, time.Since(began) > 2*lead)
 	}
-	took := time.Since(began)
-	c.noteDialTime(keeper, took)
-	if pipe.Lanes() == nil && !way.silent && took > 2*way.lead() {
-		c.udp.note(keeper, udpWay{took: took, busy: true})
-	}
-	return pipe, nil
+	return pipe, err
 }
 
 // DialDepotByTCP opens one lane.
@@ -181,22 +189,8 @@ func (c *Client) DialDepotByTCP(ctx context.Context, keeper org.Hub) (*wire.Pipe
 	return c.regular.DialPipe(ctx, keeper, func() { renew(link.HoldPatience) }, &wire.Depot{Circle: c.cfg.Circle})
 }
 
-// DialDepotByQUIC is dialLanes for a keeper that answers by TCP.
+// DialDepotByQUIC opens both lanes. It fails if TCP is known to be better.
 func (c *Client) DialDepotByQUIC(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
-	pipe, err := c.dialLanes(ctx, keeper)
-	if timedOut(err) {
-		c.udp.noteBlocked(true)
-	}
-	return pipe, err
-}
-
-func timedOut(err error) bool {
-	timeout, ok := errors.AsType[net.Error](err)
-	return ok && timeout.Timeout()
-}
-
-// dialLanes opens both lanes, by QUIC. It fails if TCP is known to be better.
-func (c *Client) dialLanes(ctx context.Context, keeper org.Hub) (*wire.Pipe, error) {
 	if c.cfg.UDP == nil || c.UDPRest() > 0 {
 		return nil, errNoQUIC
 	}
@@ -223,7 +217,7 @@ func (c *Client) dialLanes(ctx context.Context, keeper org.Hub) (*wire.Pipe, err
 	refused := errors.Is(err, link.ErrRefused)
 	c.udp.note(keeper, udpWay{took: time.Since(began), silent: err != nil && !refused, busy: refused})
 	if err == nil || refused {
-		c.udp.noteBlocked(false)
+		c.udp.noteHeard(true)
 	}
 	return pipe, err
 }

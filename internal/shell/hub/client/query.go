@@ -99,6 +99,7 @@ func (c *Client) HearDatagram(datagram []byte) {
 	if waiting, ok := c.queries.Load(wire.QueryIDOf(datagram)); ok {
 		q := waiting.(*query)
 		if reply := q.exchange.OpenReply(datagram); reply != nil {
+			c.udp.noteHeard(true)
 			select {
 			case q.reply <- reply:
 			default:
