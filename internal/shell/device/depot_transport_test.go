@@ -110,7 +110,7 @@ func TestAWakingDialsOneKeeperIfThatIsWell(t *testing.T) {
 	})
 }
 
-func TestAMoveBackToTheOwnKeeperHoldsUpASaveByOneRoundTripAtMost(t *testing.T) {
+func TestSavesDoNotWaitForTheDialOfAMove(t *testing.T) {
 	onCampus(t, 2, func(c *campus) {
 		a, _ := c.nodes[0], c.nodes[1].down()
 		time.Sleep(10 * time.Second)
@@ -119,6 +119,7 @@ func TestAMoveBackToTheOwnKeeperHoldsUpASaveByOneRoundTripAtMost(t *testing.T) {
 		a.Woke()
 		time.Sleep(5 * time.Second)
 		c.freeze("")
+		c.filterUDP(func(packet []byte) bool { return !isHandshake(packet) }) // So the dial takes over eight round trips.
 		var worst time.Duration
 		for moved := 0; moved < 300; time.Sleep(campusLink.RTT / 2) {
 			worst = max(worst, c.deposit(a, 100))
@@ -126,6 +127,6 @@ func TestAMoveBackToTheOwnKeeperHoldsUpASaveByOneRoundTripAtMost(t *testing.T) {
 				moved++
 			}
 		}
-		c.atMost("the slowest deposit", worst, campusLink.RTT*5/2)
+		c.atMost("the slowest deposit", worst, 5*campusLink.RTT)
 	})
 }
