@@ -34,7 +34,8 @@ const (
 	// Checkpoints have one, or a proposal.
 	Checkpoints
 	drafts
-	ownCopies
+	smallCopies
+	bulkyCopies
 	keptCopies
 	// slipless ones are not addressed to every member, and keyring ones have keys for such a member.
 	slipless
@@ -65,7 +66,8 @@ func (l *Listing) classesOf(it *Item) (found classes) {
 		Resting:     len(label.Partial) > 0,
 		Checkpoints: label.Checkpoint != causal.ID{},
 		drafts:      it.Marks.Yields && l.alone(it),
-		ownCopies:   l.isCopy(it),
+		smallCopies: l.isCopy(it) && !it.bulky(),
+		bulkyCopies: l.isCopy(it) && it.bulky(),
 		keptCopies:  len(it.Marks.KeptFor) > 0,
 		slipless:    slices.ContainsFunc(l.members, func(id circle.DeviceID) bool { return !slices.Contains(it.Slips, id) }),
 		keyring:     label.Keys != nil,

@@ -32,27 +32,40 @@ func (it *Item) holders() []circle.DeviceID {
 	return slices.Compact(ids)
 }
 
-// Copies returns the parcels in this device's own room that have two holders, and so may be withdrawn.
-func (l *Listing) Copies() []*Item { return slices.Clone(l.Of(ownCopies)) }
+// Copies returns the parcels in this device's own room that have two holders, and so may be withdrawn: the bulky ones, or the rest.
+func (l *Listing) Copies(bulky bool) []*Item {
+	if bulky {
+		return slices.Clone(l.Of(bulkyCopies))
+	}
+	return slices.Clone(l.Of(smallCopies))
+}
 
 func (l *Listing) isCopy(it *Item) bool {
 	return it.Depositor == l.self && it.Marks.Own && !it.Marks.Yields && (len(it.Marks.Has) > 0 || it.Collected()) &&
 		it.Label != nil && !it.Damaged && l.ByMember(it)
 }
 
+// bulky reports whether a parcel was over half full as it was made.
+func (it *Item) bulky() bool { return it.Label.Dots.Union(it.Label.Whole).Len() > MaxVersions/2 }
+
 // NextBatch returns the next to merge among some Copies, or nil. live has the headers that are kept, and the current contents.
-// A full batch is made again once most of its contents are outdated.
+// One that is over half full is made again only once most of its contents are outdated. Otherwise, with mergeAt of those
+// that no two could share, each new parcel would be merged with one at once.
 func (l *Listing) NextBatch(among []*Item, live Goods, mergeAt int) *Batch {
+	counts := map[*Item]int{}
 	count := func(it *Item) int {
-		return it.Label.Dots.Intersect(live.Headers).Union(it.Label.Whole.Intersect(live.Content)).Len()
+		if _, known := counts[it]; !known {
+			counts[it] = it.Label.Dots.Intersect(live.Headers).Union(it.Label.Whole.Intersect(live.Content)).Len()
+		}
+		return counts[it]
 	}
 	var groups []*Batch
 	for _, it := range among {
 		has := it.holders()
 		i := slices.IndexFunc(groups, func(b *Batch) bool { return slices.Equal(b.Has, has) })
-		outdated := it.Label.Whole.Minus(live.Content)
 		switch {
-		case count(it) > MaxVersions-mergeAt:
+		case it.bulky() && count(it) > MaxVersions/2:
+			outdated := it.Label.Whole.Minus(live.Content)
 			if 2*outdated.Len() > it.Label.Whole.Len() && 2*outdated.Minus(l.basesBeside(nil)).Len() > it.Label.Whole.Len() {
 				return l.fill(&Batch{Old: []*Item{it}, Has: has}, live)
 			}

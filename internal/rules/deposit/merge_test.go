@@ -19,3 +19,23 @@ func TestAMergeKeepsCompleteWhatOneParcelHasSo(t *testing.T) {
 		}
 	}
 }
+
+func TestANewParcelIsNotMergedAtOnceWithAHalfFullOne(t *testing.T) {
+	var among []*Item
+	var live Goods
+	add := func(versions uint32) {
+		from := uint32(live.Headers.Len()) + 1
+		dots := causal.SetOfSpans(causal.Span{From: from, To: from + versions - 1})
+		among = append(among, &Item{Label: &Label{Dots: dots}})
+		live.Headers.AddAll(dots)
+	}
+	for range MergeAt {
+		add(MaxVersions/2 + 1)
+	}
+	for small := 1; small <= MergeAt; small++ {
+		add(1)
+		if b := new(Listing).NextBatch(among, live, MergeAt); (b != nil) != (small == MergeAt) || b != nil && len(b.Old) != MergeAt {
+			t.Fatalf("with %d small parcels, the batch is %+v", small, b)
+		}
+	}
+}
