@@ -156,6 +156,20 @@ func (l *Log) Since(heads []RecordID) [][]byte {
 // heads may lack.
 func (l *Log) Revocations(heads []RecordID) []*Record { return l.kindsSince(heads, Evict, Phrase) }
 
+// NotAfter returns a function that gives the members which have joined at least once without following a record.
+// It reads the log only at the first call, and is not safe for concurrent use.
+func (l *Log) NotAfter() func(RecordID) []Device {
+	var g *graph
+	return func(id RecordID) []Device {
+		if g == nil {
+			g = l.graph()
+		}
+		record, known := g.position[id]
+		apart := func(join int) bool { return !known || !g.past[join].has(record) }
+		return slices.DeleteFunc(slices.Clone(l.members), func(m Device) bool { return !slices.ContainsFunc(g.grants[device(m.ID)], apart) })
+	}
+}
+
 // RemovedSince returns the devices whose eviction or departure a holder of the heads may lack. They may have joined again.
 func (l *Log) RemovedSince(heads []RecordID) (ids []DeviceID) {
 	for _, r := range l.kindsSince(heads, Evict, Leave) {

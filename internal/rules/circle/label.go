@@ -22,7 +22,7 @@ func (b *Body) Date() time.Time {
 
 // Joined returns the Date of the record that admitted a device.
 func (l *Log) Joined(id DeviceID) time.Time {
-	for _, r := range l.Records() {
+	for _, r := range l.nodes {
 		if r.Subject == id && (r.Kind == Found || r.Kind == Join) {
 			return r.Date()
 		}

@@ -97,22 +97,14 @@ func (d *Dossier) takeConfirmations(offered []Confirmation, trusted bool, news *
 // Awaited returns the members that an eviction waits for: all but those that
 // first joined after it, which never held a wrap for the evicted key.
 func Awaited(log *circle.Log, eviction circle.RecordID) []circle.Device {
-	after := map[circle.RecordID]bool{eviction: true}
-	exposed := map[circle.DeviceID]bool{}
-	for _, r := range log.Records() {
-		if slices.ContainsFunc(r.Parents, func(p circle.RecordID) bool { return after[p] }) {
-			after[r.ID] = true
-		} else if r.Kind == circle.Found || r.Kind == circle.Join {
-			exposed[r.Subject] = true
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(log.Members()), func(m circle.Device) bool { return !exposed[m.ID] })
+	return log.NotAfter()(eviction)
 }
 
 // Unaware returns the members that have yet to confirm seeing some eviction.
 func (d *Dossier) Unaware() (members []circle.DeviceID) {
+	awaited := d.Log.NotAfter()
 	for _, eviction := range d.Evictions {
-		for _, m := range Awaited(d.Log, eviction) {
+		for _, m := range awaited(eviction) {
 			if d.Confirmation(eviction, m.ID).Stage < Seen && !slices.Contains(members, m.ID) {
 				members = append(members, m.ID)
 			}

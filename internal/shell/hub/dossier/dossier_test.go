@@ -113,3 +113,17 @@ func TestAnEvictionWaitsOnlyForThoseWhoCameBefore(t *testing.T) {
 		t.Fatalf("it waits for %q", names)
 	}
 }
+
+func TestASummaryReadsTheLogOnceForAllItsEvictions(t *testing.T) {
+	h := newHistory(t)
+	allocationsAfter := func(evictions int) float64 {
+		for range evictions {
+			must.Get(0, h.a.Evict(must.Get(h.a.Admit("guest"))))
+		}
+		d := &dossier.Dossier{Log: h.a.Log()}
+		return testing.AllocsPerRun(1, func() { d.Summary() })
+	}
+	if few, many := allocationsAfter(15), allocationsAfter(45); many > 5*few {
+		t.Errorf("four times the evictions take %.0f allocations for %.0f", many, few)
+	}
+}

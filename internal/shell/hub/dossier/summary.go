@@ -29,9 +29,10 @@ func (d *Dossier) Summary() Summary {
 	for _, r := range d.Requests {
 		changed(r.Time)
 	}
+	awaited := d.Log.NotAfter()
 	for _, r := range d.Log.Records() {
 		if changed(r.Date().Unix()); r.Kind == circle.Evict {
-			if d.Waits(r.ID) {
+			if d.waitsFor(awaited(r.ID), r.ID) {
 				s.Waiting = append(s.Waiting, r.Time)
 			}
 		}
@@ -47,7 +48,11 @@ func (d *Dossier) Summary() Summary {
 
 // Waits reports whether a member has yet to confirm rewrapping after an eviction.
 func (d *Dossier) Waits(eviction circle.RecordID) bool {
-	return slices.ContainsFunc(Awaited(d.Log, eviction), func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage != Rewrapped })
+	return d.waitsFor(Awaited(d.Log, eviction), eviction)
+}
+
+func (d *Dossier) waitsFor(members []circle.Device, eviction circle.RecordID) bool {
+	return slices.ContainsFunc(members, func(m circle.Device) bool { return d.Confirmation(eviction, m.ID).Stage != Rewrapped })
 }
 
 // NamePrint stands for a user's name where only equality matters.
