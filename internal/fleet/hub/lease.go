@@ -26,10 +26,12 @@ const (
 	giveWayTime = 3500 * time.Millisecond
 )
 
-// renew makes another hub speak, on the connection that brings its news, until ctx ends.
-func renew(ctx context.Context, peer *wire.Caller) {
-	for pace.Sleep(ctx, renewEvery) {
-		peer.Send(&wire.Ping{})
+// renew makes another hub speak, on the connection that brings its news, until ctx ends. One that gives promises does so anyway.
+func (p *peers) renew(ctx context.Context, l *peerLink, peer *wire.Caller) {
+	for pace.Sleep(ctx, p.untilTick(time.Now(), renewEvery)) {
+		if !l.relied.Load().holds(p.roster.Load()) {
+			peer.Send(&wire.Ping{})
+		}
 	}
 }
 

@@ -123,6 +123,7 @@ func (p *peers) follow() *roster {
 		}
 		delete(left, hub)
 	}
+	ro.usual, ro.reserve = ro.promisers()
 	if old != nil {
 		ro.number = old.number + 1
 		old.next.Store(ro)
@@ -237,7 +238,7 @@ func (p *peers) replicate(ctx context.Context, c *wire.Conn, l *peerLink) error 
 	p.change(func() { l.out.Store(caller); l.failed = false })
 	defer func() { l.silentSince.Store(new(time.Now().Add(-caller.Silence()))) }()
 	tasks, ctx := errgroup.WithContext(ctx)
-	tasks.Go(func() error { renew(ctx, caller); return nil })
+	tasks.Go(func() error { p.renew(ctx, l, caller); return nil })
 	tasks.Go(func() error {
 		p.seekPromises(ctx, l, caller, func(id circle.ID) bool { return urgent.has(id) || later.has(id) })
 		return nil

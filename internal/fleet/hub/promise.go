@@ -6,11 +6,13 @@ package hub
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"lockbox/internal/base/pace"
 	"lockbox/internal/rules/circle"
+	"lockbox/internal/rules/keepers"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/wire"
 )
@@ -21,6 +23,8 @@ const (
 	// relyTime counts from the asking, and allows for clocks that run at different rates.
 	relyTime     = promiseTime * 9 / 10
 	promiseEvery = 400 * time.Millisecond
+	// A site of up to smallSite hubs is cheap enough to ask always, which saves a round trip just after a keeper is lost.
+	smallSite = 3
 )
 
 var errNoPromise = wire.Refuse(wire.Refilling, "it cannot promise to pass on all that the other hub keeps")
@@ -35,12 +39,12 @@ type reliance struct {
 // seekPromises keeps asking another hub, on the connection that brings its news, until ctx ends.
 func (p *peers) seekPromises(ctx context.Context, l *peerLink, peer *wire.Caller, behind func(circle.ID) bool) {
 	defer l.relied.Store(nil)
-	for asked := time.Now(); pace.Sleep(ctx, promiseEvery-time.Since(asked)); {
+	for asked := time.Now(); pace.Sleep(ctx, p.untilTick(asked, promiseEvery)); {
 		ro := p.roster.Load()
 		p.mu.Lock()
 		caughtUp := l.caughtUp && l.pulled == ro
 		p.mu.Unlock()
-		if asked = time.Now(); caughtUp && ro.list.HasSites() {
+		if asked = time.Now(); caughtUp && ro.needsPromise(l) {
 			if _, err := wire.Call[wire.Done](ctx, peer, &wire.Promise{Roster: ro.digest}); err == nil {
 				l.relied.Store(&reliance{asked, ro, behind})
 			}
@@ -48,11 +52,46 @@ func (p *peers) seekPromises(ctx context.Context, l *peerLink, peer *wire.Caller
 	}
 }
 
+// untilTick returns the time until the first multiple of a period after some moment. Links that speak together share one waking of the process.
+func (p *peers) untilTick(after time.Time, period time.Duration) time.Duration {
+	return time.Until(after.Add(period - after.Sub(p.began)%period))
+}
+
+// promisers returns the links whose promises cover every circle that this hub keeps, and those that can take their place.
+// One other keeper's is enough. With three sites or more no two keepers share one, so neither this hub's site nor one more is needed.
+func (ro *roster) promisers() (usual, reserve []*peerLink) {
+	if !ro.list.HasSites() {
+		return nil, nil
+	}
+	sites, self := keepers.Sites(ro.list.Hubs), slices.Index(ro.links, nil)
+	if len(sites) < keepers.Count || self < 0 {
+		return slices.Collect(ro.others), nil
+	}
+	for _, site := range slices.DeleteFunc(sites, func(site string) bool { return site == ro.list.Hubs[self].Where() }) {
+		links := ro.linksTo(slices.DeleteFunc(slices.Clone(ro.list.Hubs), func(h org.Hub) bool { return h.Where() != site }))
+		if len(links) > max(len(reserve), smallSite) {
+			links, reserve = reserve, links
+		}
+		usual = append(usual, links...)
+	}
+	return usual, reserve
+}
+
+// needsPromise reports whether another hub's promise is worth asking for now.
+func (ro *roster) needsPromise(l *peerLink) bool {
+	lapsed := func(l *peerLink) bool { return !l.relied.Load().holds(ro) }
+	return slices.Contains(ro.usual, l) || slices.Contains(ro.reserve, l) && slices.ContainsFunc(ro.usual, lapsed)
+}
+
+// holds reads both clocks, since the monotonic one may stand still while a machine is paused. The promise may be nil.
+func (r *reliance) holds(ro *roster) bool {
+	return r != nil && r.roster == ro && max(time.Since(r.asked), time.Since(r.asked.Round(0))) < relyTime
+}
+
 // promises reports whether the other hub has acknowledged no record of a circle that this one lacks.
-// It reads both clocks, since the monotonic one may stand still while a machine is paused.
 func (l *peerLink) promises(ro *roster, id circle.ID) bool {
 	r := l.relied.Load()
-	return r != nil && r.roster == ro && !r.behind(id) && max(time.Since(r.asked), time.Since(r.asked.Round(0))) < relyTime
+	return r != nil && !r.behind(id) && r.holds(ro)
 }
 
 // A pledge is the promise that this hub has given another. It is safe for concurrent use.

@@ -14,12 +14,13 @@ import (
 // A roster is the listed hubs, with this hub's links to them. It is
 // replaced when a hub is added, removed, or given a new key or site.
 type roster struct {
-	list   *org.HubList
-	digest dossier.Digest
-	links  []*peerLink            // by place in the list; nil in this hub's own
-	owed   time.Time              // when the promises from before it end
-	number int                    // counts those before it in this run
-	next   atomic.Pointer[roster] // set before it is replaced
+	list           *org.HubList
+	digest         dossier.Digest
+	links          []*peerLink            // by place in the list; nil in this hub's own
+	owed           time.Time              // when the promises from before it end
+	usual, reserve []*peerLink            // its promisers
+	number         int                    // counts those before it in this run
+	next           atomic.Pointer[roster] // set before it is replaced
 }
 
 // link returns the link with the hub that has a key, or nil.
