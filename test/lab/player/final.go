@@ -27,12 +27,13 @@ func (l *life) standing() stage.Standing {
 	if r == nil || l.circle.Role(l.slot, l.circle.End) != plan.Member {
 		return standing
 	}
-	s := r.Status()
-	if _, known := s.Log.Device(r.ID()); known && !s.Log.Live(r.ID()) {
+	s, members := r.Replica().Status(), r.Log()
+	busyIf(s.Epoch != members.Epoch(), "is taking a record into its log")
+	if _, known := members.Device(r.ID()); known && !members.Live(r.ID()) {
 		standing.AsPlanned = l.circle.Doubtful(l.slot, l.circle.End)
 		return standing
 	}
-	log := l.describe(s.Log)
+	log := l.describe(members)
 	standing.AsPlanned = l.circle.Expects(slices.Collect(maps.Values(log.Members)))
 	digest := fnv.New64a()
 	digest.Write(s.Epoch[:])

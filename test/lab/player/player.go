@@ -44,6 +44,7 @@ type player struct {
 	// finish is closed when the shard asks for the final state.
 	finish chan struct{}
 	heavy  chan struct{}
+	poller stage.Poller
 
 	outputMu sync.Mutex
 	output   io.Writer

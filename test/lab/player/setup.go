@@ -133,22 +133,33 @@ func (l *life) joinFounder() error {
 // until waits for the device to be in touch with its hub and all the other
 // founders, and then if asked for it to hold every file.
 func (l *life) until(r *running, withFiles bool) error {
-	c := l.circle
-	for {
-		switch s := r.Status(); {
-		case len(s.Log.Members()) < c.Founders || s.PeersOnline < l.companions():
-			l.await("reaches %d of %d other founders, and knows %d", s.PeersOnline, l.companions(), len(s.Log.Members())-1)
-		case !s.HubConnected:
-			l.await("has no hub")
-		case withFiles && (s.Files < c.Files || s.Absent > 0 || s.Unsynced > 0 && c.Founders > 1 || s.StaleEnvelopes > 0 || s.State != stateMember):
-			l.await("is %s with %d of %d files, %d unsynced and %d stale", s.State, s.Files-s.Absent, c.Files, s.Unsynced, s.StaleEnvelopes)
-		default:
-			return nil
-		}
+	for !l.inTouch(r) || withFiles && !l.holdsAll(r) {
 		if !pace.Sleep(l.ctx, poll) {
 			return l.ctx.Err()
 		}
 	}
+	return nil
+}
+
+func (l *life) inTouch(r *running) bool {
+	switch known, online := len(r.Log().Members()), len(r.Online()); {
+	case known < l.circle.Founders || online < l.companions():
+		l.await("reaches %d of %d other founders, and knows %d", online, l.companions(), known-1)
+	case r.Hub() == nil || !r.Hub().Connected():
+		l.await("has no hub")
+	default:
+		return true
+	}
+	return false
+}
+
+func (l *life) holdsAll(r *running) bool {
+	c, s := l.circle, r.Replica().Status()
+	if s.Files < c.Files || s.Absent > 0 || s.Unsynced > 0 && c.Founders > 1 || s.StaleEnvelopes > 0 || s.State != stateMember {
+		l.await("is %s with %d of %d files, %d unsynced and %d stale", s.State, s.Files-s.Absent, c.Files, s.Unsynced, s.StaleEnvelopes)
+		return false
+	}
+	return true
 }
 
 // States of a device, as its status names them.

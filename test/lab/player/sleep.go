@@ -122,7 +122,7 @@ func (l *life) shelve() error {
 	defer close(l.shelved)
 	for slot := 0; slot < l.circle.Founders && l.clock.Now() == plan.Setup; {
 		ctx, cancel := context.WithTimeout(l.ctx, 4*poll)
-		ready, _ := ask[bool](ctx, l.actor, slot, "Ready") // One that does not answer is asked again.
+		ready, _ := askAgain[bool](ctx, l.actor, slot, "Ready") // One that does not answer is asked again.
 		if cancel(); ready {
 			slot++
 		} else if !pace.Sleep(l.ctx, poll) {
@@ -137,12 +137,18 @@ func (l *life) shelve() error {
 func (a *actor) settled(ctx context.Context, own stage.Standing) bool {
 	for slot := 0; slot < a.circle.Devices && own.Busy == ""; slot++ {
 		call, cancel := context.WithTimeout(ctx, longestTurn)
-		s, err := ask[stage.Standing](call, a, slot, "Standing")
+		s, err := askAgain[stage.Standing](call, a, slot, "Standing")
 		if cancel(); err != nil || s.Busy != "" || !s.AsPlanned || s.Digest != 0 && s.Digest != own.Digest {
 			return false
 		}
 	}
 	return own.Busy == ""
+}
+
+// askAgain is ask for a question that is repeated until it is answered.
+func askAgain[Reply any](ctx context.Context, a *actor, slot int, method string) (Reply, error) {
+	party := faultnet.Device(a.circle.Index, slot)
+	return stage.Poll[Reply](ctx, &a.poller, a.network.Locate(party), method, party)
 }
 
 var errNotHere = errors.New("that device is not running here")

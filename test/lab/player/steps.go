@@ -162,8 +162,7 @@ type Desk struct {
 // ask calls a method of the Desk, about another device of an actor's circle.
 func ask[Reply any](ctx context.Context, a *actor, slot int, method string) (Reply, error) {
 	party := faultnet.Device(a.circle.Index, slot)
-	seat, _ := a.layout.Seat(party) // every slot has one
-	return stage.Call[Reply](ctx, a.Addresses[seat.Shard][seat.Process], method, party)
+	return stage.Call[Reply](ctx, a.network.Locate(party), method, party)
 }
 
 // Invite is what a user carries from a sponsor to a new device.

@@ -2,7 +2,9 @@ package stage
 
 import (
 	"context"
+	"errors"
 	"net/rpc"
+	"sync"
 
 	"lockbox/test/lab/faultnet"
 )
@@ -43,4 +45,46 @@ func Call[Reply any](ctx context.Context, address, method string, args any) (Rep
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	err = client.Call(deskName+"."+method, args, &reply)
 	return reply, err
+}
+
+// A Poller keeps its connection to each desk, for the questions that are asked again and again. A call that
+// fails ends the connection, and so may fail others. The zero Poller is ready.
+type Poller struct {
+	clients sync.Map // from a real address to its *rpc.Client
+}
+
+// Poll is Call over a Poller's connection.
+func Poll[Reply any](ctx context.Context, p *Poller, address, method string, args any) (reply Reply, err error) {
+	client, err := p.client(ctx, address)
+	if err != nil {
+		return reply, err
+	}
+	answer := new(Reply) // A late one must not be written where the caller reads.
+	select {
+	case call := <-client.Go(deskName+"."+method, args, answer, make(chan *rpc.Call, 1)).Done:
+		reply, err = *answer, call.Error
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if _, refused := errors.AsType[rpc.ServerError](err); err != nil && !refused {
+		p.clients.CompareAndDelete(address, client)
+		_ = client.Close() // Another call may have closed it.
+	}
+	return reply, err
+}
+
+func (p *Poller) client(ctx context.Context, address string) (*rpc.Client, error) {
+	if known, ok := p.clients.Load(address); ok {
+		return known.(*rpc.Client), nil
+	}
+	conn, err := faultnet.DialDesk(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	fresh := rpc.NewClient(conn)
+	client, raced := p.clients.LoadOrStore(address, fresh)
+	if raced {
+		_ = fresh.Close() // Nothing has been sent.
+	}
+	return client.(*rpc.Client), nil
 }
