@@ -213,3 +213,20 @@ func TestAHiddenVersionIsUnsteadyOnceItsReplacerWaitsAgain(t *testing.T) {
 		t.Fatalf("only %v are unsteady", got)
 	}
 }
+
+func TestADeletionThatFollowsAnUnsyncedSaveCallsForNoSearch(t *testing.T) {
+	const rounds = 100
+	s := new(State)
+	for i := 0; i < 3*rounds; i += 3 {
+		s.Add(&Version{Dot: dot(i), Here: true})
+		s.Add(&Version{Dot: dot(i + 1), Here: true})
+		s.Add(&Version{Dot: dot(i + 2), Empty: true, Needs: []causal.Dot{dot(i + 1)}, Replaces: []causal.Dot{dot(i)}})
+		if s.Advance(rounds); s.Tangled() {
+			t.Fatalf("deletion %d calls for a search", i/3)
+		}
+	}
+	s.Synced(causal.SetOf(dot(1)))
+	if drain(s); s.Pending().Len() != 3*(rounds-1) {
+		t.Errorf("%d versions are pending, though the first deletion can pass", s.Pending().Len())
+	}
+}

@@ -9,6 +9,49 @@ import (
 // Tangled reports whether Untangle may find something.
 func (s *State) Tangled() bool { return s.tangled[inEffect] || s.tangled[settled] }
 
+// A search goes through all that the blocked versions depend on. While the other members are away, that is every
+// deletion since they left, and the saves that those follow. So none is called for by a version that is plainly stuck.
+
+// suspect is called with a version that may be in a group which could not pass before.
+func (s *State) suspect(at stage, d causal.Dot) {
+	s.tangled[at] = s.tangled[at] || len(s.blocked[at]) > 0 && s.open[at].Has(d) && !s.isStuck(at, d)
+}
+
+// suspectUsers is called once a version has passed. It may have come after one that replaces it, and not know of that.
+func (s *State) suspectUsers(at stage, d causal.Dot) {
+	if s.tangled[at] || len(s.blocked[at]) == 0 {
+		return
+	}
+	users := s.users[d]
+	s.tangled[at] = len(users) > mostLookedAt || s.spared.Has(d) && !s.isReplaced(d)
+	for _, user := range users {
+		s.suspect(at, user)
+	}
+}
+
+func (s *State) isReplaced(d causal.Dot) bool {
+	return slices.ContainsFunc(s.users[d], func(user causal.Dot) bool { return slices.Contains(s.edges[user].victims(), d) })
+}
+
+// mostLookedAt bounds the work that is spent on sparing a search.
+const mostLookedAt = 64
+
+// isStuck reports whether a version is, or is soon found to depend on, one that has neither content nor a replacer.
+func (s *State) isStuck(at stage, d causal.Dot) bool {
+	met := append(make([]causal.Dot, 0, mostLookedAt), d)
+	for i := 0; i < len(met); i++ {
+		if !s.has(at, met[i]) && !s.spared.Has(met[i]) && !s.isReplaced(met[i]) {
+			return true
+		}
+		for _, on := range s.edges[met[i]].all() {
+			if len(met) < mostLookedAt && s.open[at].Has(on) && !s.waived.Has(on) && !slices.Contains(met, on) {
+				met = append(met, on)
+			}
+		}
+	}
+	return false
+}
+
 // Untangle passes the versions that can pass only as a group, and returns how many it has
 // looked at. The next Step has them all, since no part of a group may be seen by itself.
 func (s *State) Untangle() (work int) {
