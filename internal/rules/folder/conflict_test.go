@@ -327,3 +327,22 @@ func TestWatchersHearOfCopies(t *testing.T) {
 		t.Errorf("heard of %v", heard)
 	}
 }
+
+func TestCopyChangesCountsWhatChangesTheCopies(t *testing.T) {
+	a, b := pair(t, "d/f")
+	changes := func(want bool, what string, do func()) {
+		t.Helper()
+		before := a.CopyChanges()
+		do()
+		if changed := a.CopyChanges() != before; changed != want {
+			t.Errorf("%s: the count has changed: %t", what, changed)
+		}
+	}
+	a.put("d/f", "ours")
+	b.put("d/f", "theirs")
+	changes(true, "a conflict", func() { a.pull(b) })
+	changes(false, "another file", func() { a.put("d/g", "new") })
+	b.put(a.copyPath(), "squatter")
+	changes(true, "a file with the copy's name", func() { a.pull(b) })
+	changes(true, "the copy's removal", func() { a.remove(a.ConflictCopies()[0].Path) })
+}

@@ -18,6 +18,9 @@ type tally struct {
 	missed  map[*dir][]string
 	recount *recount // nil unless one is under way
 
+	// copyChanges is for CopyChanges.
+	copyChanges uint64
+
 	batching bool
 	// open has the crowded names that a batch has yet to count again.
 	open []openName
@@ -62,6 +65,9 @@ func (t *naming) Count() (files, copies int) {
 	return max(t.tally.files, 0), max(t.tally.copies, 0) + t.units.copies
 }
 
+// CopyChanges returns a count that grows whenever a conflict copy may have come, gone or been given another name.
+func (t *naming) CopyChanges() uint64 { return t.tally.copyChanges }
+
 func (t *naming) countTree(g group, sign int) {
 	for name, some := range t.byName(g) {
 		if t.count(some, name, sign); some.sub(name) != nil {
@@ -91,6 +97,7 @@ func (c *tally) spoil() { c.stale, c.recount = true, nil }
 
 // miss notes that what d holds under a name has changed, and has not been counted.
 func (t *naming) miss(d *dir, name string) {
+	t.tally.copyChanges++
 	t.rows.Delete(contestedKey(d, name))
 	if t.tally.spoil(); len(t.watchers) == 0 {
 		return
@@ -126,6 +133,7 @@ func (t *naming) countName(g group, name string, sign int) (c counts) {
 			}
 		}
 	}
+	t.tally.copyChanges += uint64(c.copies)
 	for i := 0; i < len(g) && c.copies > 0; i++ {
 		if sign < 0 {
 			t.rows.Delete(contestedKey(g[i], name))

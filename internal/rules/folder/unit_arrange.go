@@ -361,6 +361,7 @@ func (t *Tree) show(u *unitDir, hidden bool, alias string) {
 	}
 	if u.hidden != hidden || u.alias != alias {
 		u.hidden, u.alias = hidden, alias
+		t.tally.copyChanges++
 		t.units.disturb(u)
 		t.reseat(u.top)
 	}

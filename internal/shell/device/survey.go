@@ -31,8 +31,9 @@ type view struct{ Shown, Files news.Dots }
 type surveyor struct {
 	d   *Device
 	key []byte
-	// conflicts is as of the last look.
-	conflicts []uint64
+	// conflicts is as of the last look, when the tree had counted so many changes to them.
+	conflicts   []uint64
+	copyChanges uint64
 }
 
 func evicted(log *circle.Log) (ids []circle.DeviceID) {
@@ -54,19 +55,22 @@ func (s *surveyor) folder(last *view) *news.Folder {
 	f := &news.Folder{Joined: d.Log().Joined(d.id), InTouch: len(d.Online()) > 0, Waiting: d.Waiting()}
 	var files causal.Set
 	var copies int
+	var copyChanges uint64
 	if d.replica.ViewFor(lane.Bulk, func(t *folder.Tree) {
 		f.Shown, files, f.Lone = slices.Clone(t.Shown), slices.Clone(t.Files), d.replica.Lone()
 		_, copies = t.Count()
+		copyChanges = t.CopyChanges()
 	}) != nil {
 		return nil
 	}
 	had, showed := causal.Set(last.Files), causal.Set(last.Shown)
 	if copies == 0 {
 		s.conflicts = nil
-	} else if copies != len(s.conflicts) || !slices.Equal(f.Shown, showed) {
+	} else if copies != len(s.conflicts) || copyChanges != s.copyChanges {
 		if s.listConflicts() != nil {
 			return nil
 		}
+		s.copyChanges = copyChanges
 	}
 	moving := func(t *folder.Tree, dot causal.Dot) (folder.Alteration, bool) { return t.Moving(dot, had) }
 	if s.addChanges(f, had.Minus(f.Shown), (*folder.Tree).Ending) != nil || s.addChanges(f, f.Shown.Minus(showed).Minus(files), moving) != nil {
