@@ -206,3 +206,24 @@ func TestWhatIsOnItsWayBetweenKeepersHasABudget(t *testing.T) {
 		})
 	}
 }
+
+func TestAHubThatIsCalledWhileItRefillsFetchesEachByteOnce(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		const chunks = large / 4 // which an urgent visit takes
+		emptied, saves := w.Hubs[2], []parceltest.Save{w.save(w.Hubs[0], chunks), w.save(w.Hubs[0], chunks)}
+		w.spreadHubs(100 * time.Millisecond)
+		w.Pass(time.Minute)
+		emptied.Stop()
+		emptied.Empty()
+		emptied.Start()
+		w.Pass(10 * time.Millisecond)
+		w.call(emptied, w.b)
+		w.Pass(time.Minute)
+		if got, want := w.metric("depot_received_bytes_total", emptied), len(saves)*chunks*chunkSize; got > want*5/4 {
+			t.Errorf("it has fetched %d bytes to hold %d", got, want)
+		}
+		w.Hubs[0].Stop()
+		w.Hubs[1].Stop()
+		w.holds(emptied, saves...)
+	})
+}

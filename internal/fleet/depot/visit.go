@@ -11,9 +11,12 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-// turnWait is how long a bulk visit waits for another of the same circle. One that is declined comes back
-// only after ever longer pauses, so a refill would go on long after its last byte.
-const turnWait = 30 * time.Second
+// A visit waits so long for another of the same circle. A bulk one that gives up comes back only after
+// ever longer pauses, so a refill would go on long after its last byte.
+const (
+	urgentTurnWait = 3 * time.Second
+	bulkTurnWait   = 30 * time.Second
+)
 
 // hostVisits serves one visit after another.
 func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, listed func() bool) {
@@ -108,34 +111,19 @@ func (a *account) levelWith(keeper org.Key) *rules.Level {
 
 // collect takes what another keeper has and this one lacks.
 func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk bool) (parcel.Code, error) {
-	if bulk { // Two at once would fetch the same chunks.
-		select {
-		case a.collecting <- struct{}{}:
-			defer func() { <-a.collecting }()
-		case <-time.After(turnWait):
-			return decline(pipe, parcel.Missing)
-		case <-ctx.Done():
-			return 0, ctx.Err()
-		}
-	}
 	number := a.visits.Add(1)
 	a.mu.Lock()
 	level := a.levelWith(from) // A loss meanwhile drops this, and the visit's result with it.
 	since, _ := level.Cursor()
 	a.mu.Unlock()
 	collector := rules.Collect(since, bulk)
+	collector.Held = true
 
 	t := &talk{account: a, pipe: pipe, keeper: from, party: collector, bulk: bulk}
 	defer t.enter()()
 	if err := t.exchange(ctx, collector.Listed); err != nil {
 		return 0, err
-	}
-	repay, err := t.lenders().in.borrow(ctx, from, min(collector.Due(), wire.LineWindow))
-	if err != nil {
-		return 0, err
-	}
-	defer repay()
-	if err := t.exchange(ctx, collector.Over); err != nil {
+	} else if err := t.fetch(ctx, collector); err != nil {
 		return 0, err
 	}
 	cursor, code := collector.Result()
@@ -154,6 +142,37 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 		a.eachTalk((*talk).wake)
 	}
 	return code, nil
+}
+
+// fetch is the rest of a visit, after the listing. Two at once would bring the same bytes, so they take turns. But an
+// urgent one waits only in a refill, and not for long.
+func (t *talk) fetch(ctx context.Context, collector *rules.Collector) error {
+	a, due := t.account, collector.Due()
+	repay, err := t.lenders().in.borrow(ctx, t.keeper, min(due, wire.LineWindow))
+	if err != nil {
+		return err
+	}
+	defer repay()
+	if due > 0 && (t.bulk || !a.whole.Load()) {
+		wait := urgentTurnWait
+		if t.bulk {
+			wait = bulkTurnWait
+		}
+		select {
+		case a.collecting <- struct{}{}:
+			defer func() { <-a.collecting }()
+		case <-time.After(wait):
+			if t.bulk {
+				t.end(parcel.Missing)
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	if _, err := a.use(secondHand, func(b *rules.Book) { collector.Proceed(b, t.put) }); err != nil {
+		return err
+	}
+	return t.exchange(ctx, collector.Over)
 }
 
 // exchange speaks and reads in turn, until the visit is over or has come far enough.

@@ -22,6 +22,7 @@ const (
 // is no reason to, so a keeper that lies or has lost its disk takes nothing with it.
 type Collector struct {
 	Partial bool // as the other keeper's listing says
+	Held    bool // if set at the start, it asks for nothing until Proceed
 
 	bulk   bool
 	cursor parcel.Cursor
@@ -59,7 +60,7 @@ func (c *Collector) Over() bool { return c.over && c.out == nil }
 // the shell passes a Chunk with no Data to Receive.
 func (c *Collector) Awaited() int { return c.awaited }
 
-// Listed reports whether the other keeper's listing has come. Next has yet to ask for anything when it first does.
+// Listed reports whether the other keeper's listing has come.
 func (c *Collector) Listed() bool { return c.listed }
 
 // Due returns about how many bytes the visit brings after that.
@@ -100,7 +101,25 @@ func (c *Collector) Receive(b *Book, in Input, put Put) {
 	} else if !c.take(b, in, put) {
 		c.End(parcel.Broken)
 	}
-	for !c.over && c.listed && len(c.asked) == 0 {
+	c.advance(b, put)
+}
+
+// Proceed follows the listing of a visit that is Held. It asks only for what no other visit has brought since.
+func (c *Collector) Proceed(b *Book, put Put) {
+	c.Held = false
+	if c.epoch != b.log.Epoch() {
+		c.End(parcel.Stale)
+		return
+	}
+	for _, theirs := range c.wanted {
+		b.heed(theirs.ID, theirs.Receipts...)
+	}
+	c.wanted = slices.DeleteFunc(c.wanted, func(theirs parcel.Entry) bool { return !b.needs(&theirs) })
+	c.advance(b, put)
+}
+
+func (c *Collector) advance(b *Book, put Put) {
+	for !c.over && !c.Held && c.listed && len(c.asked) == 0 {
 		for len(c.lacking) > 0 && c.awaited <= parcel.MaxIDs {
 			n := min(len(c.lacking), parcel.MaxIDs)
 			c.send(&parcel.Get{Chunks: c.lacking[:n]})
