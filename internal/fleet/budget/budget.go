@@ -20,7 +20,8 @@ const (
 	Handshake Kind = iota
 	Collect        // members' listings, and their requests for what is small
 	Deposit        // the start of each of their small saves
-	Begun          // the rest of those, and their passing between keepers
+	Begun          // the rest of those, and other keepers' offers of theirs
+	Visit          // the catching up of keepers, which may be of every circle at once
 	Bulk           // large files
 	Relay
 	kinds
@@ -28,7 +29,7 @@ const (
 
 // shares has what is begun end more quickly than more begins, though each save comes to three keepers. So a save waits once, and
 // the backlog stays at the devices, where it costs a hub nothing. A handshake that waited long would be given up, and made again.
-var shares = [kinds]time.Duration{Handshake: 4, Collect: 2, Deposit: 1, Begun: 4, Bulk: 2, Relay: 2}
+var shares = [kinds]time.Duration{Handshake: 4, Collect: 2, Deposit: 1, Begun: 4, Visit: 2, Bulk: 2, Relay: 2}
 
 const (
 	// round is how much work is let in each time that a processor has come to the end of its queue.

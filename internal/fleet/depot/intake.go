@@ -57,7 +57,7 @@ func (t *talk) queue() budget.Kind {
 	case t.bulk:
 		return budget.Bulk
 	case t.withKeeper():
-		return budget.Begun
+		return budget.Visit
 	}
 	return budget.Collect
 }
