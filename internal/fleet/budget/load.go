@@ -14,7 +14,8 @@ const (
 	// It is swamped if that has gone on for swampedAfter, and small work waits swampedWait. The first outlasts a burst, and the
 	// word of another hub that was calm before the same surge. The second is about what a device's move to another site costs.
 	swampedAfter, swampedWait = 2 * time.Second, 400 * time.Millisecond
-	// recoveryTime is how long it is then left to work off what has piled up elsewhere.
+	// It is then recovering until it has been calm for recoveryTime, and half that wait swamps it again at once.
+	// Otherwise a hub that is slow for good would take its devices back each time that it had sent them away.
 	recoveryTime = 5 * time.Second
 )
 
@@ -23,7 +24,9 @@ func (k Kind) small() bool { return k == Collect || k == Deposit || k == Begun }
 
 // load has when the last waits of each length ended.
 type load struct {
-	short, uneasy, swamped time.Time
+	short, uneasy time.Time
+	// swamped is the last uneasy one since it has been so.
+	swamped time.Time
 	// uneasySince is when the first of the present run of those did.
 	uneasySince time.Time
 }
@@ -36,7 +39,7 @@ func (l *load) note(kind Kind, came time.Time) {
 	}
 	if !kind.small() || now.Sub(came) < calmWait {
 		return
-	} else if l.swamps(came) {
+	} else if l.recovering() || l.swamps(came) {
 		l.swamped = now
 	} else if came.Sub(l.uneasy) >= shortFor {
 		l.uneasySince = now
@@ -44,8 +47,13 @@ func (l *load) note(kind Kind, came time.Time) {
 	l.uneasy = now
 }
 
+func (l *load) recovering() bool { return time.Since(l.swamped) < recoveryTime }
+
 // swamps reports whether that is so of a wait that has yet to be noted.
 func (l *load) swamps(came time.Time) bool {
+	if l.recovering() {
+		return time.Since(came) >= swampedWait/2
+	}
 	return time.Since(came) >= swampedWait && came.Sub(l.uneasy) < shortFor && time.Since(l.uneasySince) >= swampedAfter
 }
 
@@ -55,7 +63,7 @@ type State struct {
 	Short bool
 	// Calm says that no small work has.
 	Calm bool
-	// Swamped says that small work has a long queue, and Recovering that it has had one lately.
+	// Swamped says that small work has a long queue, and Recovering that it has yet to be calm for long since.
 	Swamped, Recovering bool
 }
 
@@ -72,6 +80,6 @@ func (b *Budget) State() State {
 	}
 	return State{
 		Short: now.Sub(l.short) < shortFor, Calm: now.Sub(l.uneasy) >= shortFor && now.Sub(oldest) < calmWait,
-		Swamped: l.swamps(oldest), Recovering: now.Sub(l.swamped) < recoveryTime,
+		Swamped: l.swamps(oldest), Recovering: l.recovering(),
 	}
 }
