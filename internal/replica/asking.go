@@ -48,6 +48,9 @@ func (r *Replica) WhenWanted(f func()) {
 func (r *Replica) DialsSettled() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if r.catchUp.justStoodStill() {
+		return
+	}
 	r.contact.SettledAt = r.cfg.Now()
 	r.clearSessions()
 	r.catchUp.review()
@@ -99,6 +102,11 @@ func (s *Session) endIfSilenced() {
 	}
 }
 
+// asksMembers reports whether a session waits for other members' logs, with time still to run.
+func (r *Replica) asksMembers(now time.Time) bool {
+	return r.contact.Asking(now) && slices.ContainsFunc(r.peers.sessions, (*Session).awaitsClearance)
+}
+
 // awaitsClearance is false of an outsider's session, which carries only logs, so that no hold cuts it.
 func (s *Session) awaitsClearance() bool { return s.member && !s.cleared }
 
@@ -114,6 +122,7 @@ func (r *Replica) hasHubs() bool { return r.contact.Adopted || r.log.Enrolment()
 
 // clearSessions lets new sessions carry file data, if they may.
 func (r *Replica) clearSessions() {
+	r.catchUp.look()
 	p, now := &r.peers, r.cfg.Now()
 	told := 0
 	for _, s := range p.sessions {

@@ -51,6 +51,7 @@ func (c *catchUp) noticeSleep() {
 	if c.pulse.missed(c.r.cfg.Now()) {
 		c.wake()
 	}
+	c.look()
 }
 
 // wake drops all that the device has heard of who is in reach. What its sessions have yet to deliver is old too.
@@ -62,6 +63,7 @@ func (c *catchUp) wake() {
 	if c.alone() || r.health.usable() != nil {
 		return
 	}
+	c.standstill.lookedAt = time.Time{}
 	c.Start, r.peers.present = catchup.BeginAwake(now), nil
 	r.reconnect()
 	c.awaitDials()

@@ -53,6 +53,17 @@ func (s *State) Connected(othersWait bool, now time.Time) {
 	}
 }
 
+// Asking reports whether the wait that a new session has begun may still be running.
+func (s *State) Asking(now time.Time) bool { return now.Before(s.askedAt.Add(AnswerTime)) }
+
+// Postpone says that the process has stood still for some time, which counts towards no wait.
+func (s *State) Postpone(d time.Duration) {
+	s.askedAt = s.askedAt.Add(d)
+	for id, at := range s.answered {
+		s.answered[id] = at.Add(d)
+	}
+}
+
 // Answered says that a member's address has answered a dial, so that a session is likely to follow.
 func (s *State) Answered(member circle.DeviceID, now time.Time) {
 	if s.answered == nil {

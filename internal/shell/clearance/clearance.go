@@ -109,6 +109,10 @@ type Watch struct {
 	askAt     time.Time // when it will ask for one, or zero once it has
 	wantedAt  time.Time
 	heldAt    time.Time
+	// ran times the waits for a hub. The one at a depot began at depotRan, with the call of ReachedDepot at depotSeen.
+	ran       pace.Stopwatch
+	depotRan  time.Duration
+	depotSeen *time.Time
 	queries   *queries                    // nil unless it is held
 	inquiry   *inquiry                    // nil unless it is held and has met a member
 	errands   map[circle.DeviceID]*errand // members' questions that are with the hub
@@ -117,7 +121,7 @@ type Watch struct {
 // An inquiry is a held device's wait for a hub's answer.
 type inquiry struct {
 	ask      *wire.Ask
-	began    time.Time
+	began    time.Duration // by the Watch's stopwatch
 	asked    []circle.DeviceID
 	vouchers map[circle.DeviceID]*wire.Voucher // valid ones, by who brought them
 	stop     context.CancelFunc                // set once its own hub has been asked
@@ -255,7 +259,7 @@ func (w *Watch) hold(ctx context.Context) {
 
 func (w *Watch) beginHold(ctx context.Context) {
 	w.free()
-	w.queries, w.probed, w.heldAt = &queries{}, time.Time{}, time.Now()
+	w.queries, w.probed, w.heldAt, w.depotSeen = &queries{}, time.Time{}, time.Now(), nil
 	w.queries.ctx, w.queries.stop = context.WithCancel(ctx)
 	w.queries.prompt()
 }
@@ -331,10 +335,10 @@ func (w *Watch) inquire(ctx context.Context, checked time.Time) (wait time.Durat
 		if len(members) == 0 || silence > time.Since(w.heldAt) {
 			return 0
 		}
-		q = &inquiry{ask: w.newAsk(), began: time.Now(), vouchers: map[circle.DeviceID]*wire.Voucher{}}
+		q = &inquiry{ask: w.newAsk(), began: w.ran.Read(), vouchers: map[circle.DeviceID]*wire.Voucher{}}
 		w.inquiry = q
 	}
-	since := time.Since(q.began)
+	since := w.ran.Read() - q.began
 	switch {
 	case since >= Patience && len(members) > 0:
 		w.free()
@@ -343,10 +347,10 @@ func (w *Watch) inquire(ctx context.Context, checked time.Time) (wait time.Durat
 		w.endInquiry()
 		return 0
 	case since < ownHubLead && checked.IsZero():
-		return ownHubLead - since
+		return min(ownHubLead-since, pace.Step)
 	}
 	w.spread(ctx, q, members)
-	return Patience - since
+	return min(Patience-since, pace.Step)
 }
 
 func (w *Watch) newAsk() *wire.Ask {

@@ -41,6 +41,8 @@ type scene struct {
 	pairUntil time.Time
 	queried   [keepers.Count]chan []circle.RecordID
 	question  *wire.Ask // as put to the member
+	// standstill is how long the Watch's next look takes.
+	standstill time.Duration
 }
 
 func (s *scene) set(change func()) {
@@ -72,6 +74,11 @@ func (s *scene) Say(_ circle.DeviceID, message []byte) {
 }
 
 func (s *scene) CheckedAt() time.Time {
+	s.mu.Lock()
+	standstill := s.standstill
+	s.standstill = 0
+	s.mu.Unlock()
+	time.Sleep(standstill)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.checked
@@ -403,4 +410,16 @@ func TestADepotThatIsHeardKeepsItsSessionAndItsFramesWaitOutTheHold(t *testing.T
 			})
 		})
 	}
+}
+
+func TestAStandstillDoesNotUseUpTheWaitForAHub(t *testing.T) {
+	play(t, func(s *scene) {
+		s.meet()
+		s.pass(time.Second)
+		s.set(func() { s.standstill = Patience })
+		time.Sleep(Patience)
+		s.want(false, "as it goes on")
+		s.pass(Patience - time.Second)
+		s.want(true, "once the hubs have had their time")
+	})
 }

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lockbox/internal/base/pace"
 	"lockbox/internal/replica"
 )
 
@@ -26,8 +27,11 @@ func (w *Watch) freeDepot() (wait time.Duration) {
 	at := w.depotAt.Load()
 	if at == nil {
 		return 0
-	} else if wait = Patience - min(time.Since(*at), time.Since(w.heldAt)); wait > 0 {
-		return wait
+	} else if at != w.depotSeen {
+		w.depotSeen, w.depotRan = at, w.ran.Read()
+	}
+	if wait = Patience - (w.ran.Read() - w.depotRan); wait > 0 {
+		return min(wait, pace.Step)
 	}
 	w.core.TalkTo(replica.AnyDepot, leave)
 	w.depot.open()

@@ -56,7 +56,12 @@ func (p *pause) notice() bool {
 	if p.wait != nil || p.looked.IsZero() || age(p.looked) < lateLook {
 		return false
 	}
-	p.wait, p.end = context.WithTimeout(context.Background(), Patience)
+	wait, end := context.WithCancel(context.Background())
+	go func() {
+		defer end()
+		pace.RunFor(wait, Patience)
+	}()
+	p.wait, p.end = wait, end
 	p.asked = false
 	return true
 }
@@ -82,7 +87,7 @@ func (w *Watch) reviewPause(held bool) {
 			if hadConnection {
 				w.awaitVoucher(wait)
 			} else { // Or saves would stall on a busy machine whenever the hubs are down.
-				pace.Sleep(wait, contact.AskTime)
+				pace.RunFor(wait, contact.AskTime)
 			}
 		})
 	}
