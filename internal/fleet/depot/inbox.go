@@ -1,6 +1,7 @@
 package depot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -35,6 +36,7 @@ type inbox struct {
 type received struct {
 	*parcel.Offer
 	size int
+	held int64 // its part of the depot's offered
 }
 
 func newInbox(d *Depot, t *wire.Trunk, caller org.Key, tasks *sync.WaitGroup) *inbox {
@@ -53,19 +55,32 @@ func (in *inbox) add(ctx context.Context, notice []byte) error {
 	if in.bytes += len(notice); in.bytes > offerWindow {
 		return errors.New("too many offers await an answer")
 	}
-	in.waiting[o.Circle] = append(in.waiting[o.Circle], received{o, len(notice)})
+	r := in.depot.hold(o, len(notice))
+	in.waiting[o.Circle] = append(in.waiting[o.Circle], r)
 	if len(in.waiting[o.Circle]) == 1 {
 		in.tasks.Go(func() {
 			pace.GrowStack()
 			var tab budget.Tab
-			for next := (received{o, len(notice)}); next.Offer != nil; {
-				tab.Step(in.depot.budget, budget.Begun, next.size)
+			for next := r; next.Offer != nil; {
+				tab.Step(in.depot.budget, budget.Begun, int(next.held))
 				level, ticket := in.take(ctx, next.Offer)
+				in.depot.offered.Add(-next.held)
 				next = in.finish(next.Circle, level, ticket)
 			}
 		})
 	}
 	return nil
+}
+
+// hold keeps an offer's frames, unless those that wait already take their part of the buffers. Each trunk's window alone would let
+// a slow hub's backlog grow with the number of hubs. An offer with none leaves this keeper behind, so a visit follows.
+func (d *Depot) hold(o *parcel.Offer, size int) received {
+	held := int64(size)
+	if d.offered.Add(held) > cmp.Or(d.options.Buffers, defaultBuffers)/4 {
+		d.offered.Add(-held)
+		o.Frames, held = nil, 0
+	}
+	return received{o, size, held}
 }
 
 // take reports whether the offer leaves this keeper level with the caller, once a ticket is durable.

@@ -50,6 +50,7 @@ func (d *Depot) Metrics() []Metric {
 		{"depot_home_bytes", usage.Home, "The part of those that is in the hub's home."},
 		{"depot_book_bytes", d.cache.size(), "Memory taken by circles' books."},
 		{"depot_buffer_bytes", d.borrowed(), "Memory set aside for what is on its way between keepers."},
+		{"depot_offered_bytes", d.offered.Load(), "Bytes of other keepers' offers that wait to be taken."},
 		{"depot_owed_visits", d.passer.owed(), "Circles that have yet to be brought level with another keeper."},
 		{"depot_refilling_circles", int64(d.Refilling()), "Circles whose parcels it has yet to copy since it started."},
 		{"depot_deposits_total", c.deposits.Load(), "Parcels taken from devices."},

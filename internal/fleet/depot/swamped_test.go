@@ -13,6 +13,7 @@ import (
 	"lockbox/internal/rules/parcel"
 	"lockbox/internal/shell/hub/wire"
 	"lockbox/test/hubtest"
+	"lockbox/test/parceltest"
 )
 
 func (w *world) slowDown(h *hubtest.Hub, lag time.Duration) (end func()) {
@@ -98,6 +99,38 @@ func TestAMemberThatWaitsForItsTurnDoesNotTakeTheHubForDead(t *testing.T) {
 		defer w.slowDown(w.Hubs[0], 3*wire.Silence)()
 		for began := time.Now(); time.Since(began) < wire.Silence; {
 			w.Check(c.Deposit(c.NewSave(1, chunkSize)))
+		}
+	})
+}
+
+func TestASlowKeepersBacklogOfOffersHasABoundAndItCatchesUp(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		const buffers = 2 << 20
+		slow, worlds := w.Hubs[2], []*world{w}
+		for i := range 7 {
+			worlds = append(worlds, newWorld(t, w.Org, fmt.Sprint("user", i)))
+		}
+		w.restart(slow, func() { slow.Depot.Buffers = buffers })
+		w.Pass(time.Minute)
+		end, saves, most := w.slowDown(slow, time.Minute), map[*world][]parceltest.Save{}, 0
+		for i := range 8 * len(worlds) {
+			w := worlds[i%len(worlds)]
+			saves[w] = append(saves[w], w.save(w.Hubs[i%2], 1))
+			w.Pass(0)
+			most = max(most, w.metric("depot_offered_bytes", slow))
+		}
+		end()
+		if most < buffers/8 || most > buffers/4 {
+			t.Errorf("up to %d bytes of offers have waited", most)
+		}
+		w.Pass(time.Minute)
+		if left := w.metric("depot_offered_bytes", slow); left != 0 {
+			t.Errorf("%d bytes still do", left)
+		}
+		w.Hubs[0].Stop()
+		w.Hubs[1].Stop()
+		for _, w := range worlds {
+			w.holds(slow, saves[w]...)
 		}
 	})
 }
