@@ -144,3 +144,22 @@ func TestUnitsAreArrangedAsIfAllWere(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkANewUnitAmongMany(b *testing.B) {
+	for _, count := range []int{300, 3000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			d, made := newDevice(b, "A"), 0
+			add := func() {
+				d.putStamped(fmt.Sprintf("d%d/%d.pages/x", made/100, made))
+				d.UnitsToReview()
+				made++
+			}
+			for range count {
+				add()
+			}
+			for b.Loop() {
+				add()
+			}
+		})
+	}
+}

@@ -28,8 +28,8 @@ type lots struct {
 	// parked has them by their encoded stamps, and inOrder has those from the earliest state on.
 	parked  map[string]*lot
 	inOrder []lotKey
-	// mayAwait is false only if none awaits a version.
-	mayAwait bool
+	// mayAwait is false only if none awaits a version, and mayBeTorn only if none is torn.
+	mayAwait, mayBeTorn bool
 	// survey is of the first so many, or is zero.
 	survey survey
 }

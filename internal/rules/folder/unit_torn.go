@@ -72,6 +72,7 @@ func (t *Tree) surveyAwaited(u *unitDir) (awaits, hopeless bool) {
 		}
 		awaits = true
 		if !p.torn && t.mayBeUnsaved(p) {
+			u.mayBeTorn = true
 			for _, later := range u.parked {
 				later.torn = later.torn || later.stamp.Line.Includes(p.stamp.Line) && t.mayBeUnsaved(later)
 			}
@@ -101,7 +102,7 @@ func (t *Tree) awaitPast(p *lot, d causal.Dot) {
 
 // isTorn reports whether a state rests on a torn change.
 func (u *unitDir) isTorn(line unit.Line) bool {
-	if !u.inGap && !u.hasBroken {
+	if !u.mayBeTorn || !u.inGap && !u.hasBroken {
 		return false
 	}
 	for _, p := range u.parked {
