@@ -17,15 +17,16 @@ An update's encoding is fixed, and a hub of 0.4.0 hangs up on a sixth field. But
 
 It is kept out of the digest, or an upgraded hub would never agree with one that is not. So two keepers can differ, and whoever decides asks all of them and takes the earliest. A time that is too late only makes a suspect.
 
-A hub dates the joins that an earlier release stored by when the circle's last record came. A device dates them by when its log was last written, and a newcomer [takes its sponsor's times](bugs/new-device-evicts-an-old-member.md).
+Of the joins that an earlier release stored, a hub knows only that they had come by the circle's last record, and a device that they had by its log's last write. That is [marked as a bound](bugs/upgrade-dates-old-joins-anew.md). A newcomer [takes its sponsor's times](bugs/new-device-evicts-an-old-member.md).
 
 ## Wrong guesses
 
 - **One time for each device.** A key can join twice. The thief of a laptop that was evicted long ago could have admitted that key again, under its first arrival.
 - **That the device's own times would do for the owner's command.** A desktop that was off for a month first hears of the honest phone after the loss. It asks its hub too.
 - **That the device's own join needs a witness.** A new device first holds every join at once, its own among them, which made suspects of all that it had admitted. The joins by which it came in need none, since the owner is at it.
+- **That a bound is as good as a time.** It clears a join, and cannot accuse one. Taken for a time, it made a suspect of every old member.
 
 ## Cost
 
-An honest join that no witness had before the time of loss is evicted, after a warning. That takes a join with no hub in reach, or the loss of every hub's disk, or a circle with no hub whose evicting device was invited after the loss by one of 0.4.0. The device joins again and keeps its files.
-A hub keeps 48 bytes more for each join. While every keeper runs 0.4.0, a rescue and an admin still go by the join's date.
+An honest join that no witness had before the time of loss is evicted, after a warning. That takes a join with no hub in reach, or the loss of every hub's disk. The device joins again and keeps its files.
+A hub keeps 48 bytes more for each join. A join that 0.4.0 held first still counts from its date, unless a hub's store has it as an entry of its own.

@@ -10,6 +10,6 @@
 
 **Cost.** An offer is 40 bytes longer for each join. Earlier releases pass over that.
 
-**Left.** A sponsor of 0.4.0 gives no times. An upgraded home's are late if its log has changed since the loss.
+**Later.** A sponsor of 0.4.0 gives no times, and an upgraded home's are late if its log has changed since the loss. Both are now [only bounds](upgrade-dates-old-joins-anew.md).
 
 **Test.** `TestADeviceThatIsNewerThanTheLossSparesAnOldMember`.

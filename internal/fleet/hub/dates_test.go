@@ -2,6 +2,7 @@ package hub_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"lockbox/internal/base/must"
 	"lockbox/internal/fleet/admin"
 	"lockbox/internal/fleet/hub/wal"
+	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/share"
 	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/hub/wire"
@@ -100,4 +102,62 @@ func TestADateFromTheFutureIsNotBelievedAfterItsTime(t *testing.T) {
 			t.Errorf("the laptop, which stayed off, was last heard at %v", heard)
 		}
 	})
+}
+
+// storeAsEarlier gives a stopped hub the store of a release that noted no arrivals. Each entry is what a log added to the last.
+func storeAsEarlier(t *testing.T, o *hubtest.Org, hub *hubtest.Hub, arrived []int64, logs ...*circle.Log) {
+	hub.Empty()
+	store, _, err := wal.Open(hub.Disk, func([]byte, bool) error { return nil })
+	o.Check(err)
+	var heads []circle.RecordID
+	for i, log := range logs {
+		store.Append(wire.Encode(uint64(arrived[i]), &wire.Push{Update: dossier.Update{Circle: log.ID(), Records: log.Since(heads)}}))
+		heads = log.Heads()
+	}
+	ended, end := context.WithCancel(t.Context())
+	end()
+	o.Check(store.Run(ended, nil))
+}
+
+func TestAnUpgradeMakesNoOldJoinLookLate(t *testing.T) {
+	for _, history := range []string{"compacted", "refilled", "entry by entry"} {
+		t.Run(history, func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				began := time.Now().Unix()
+				laptop := must.Get(hubtest.FoundAt(began, "laptop", must.Get(o.Admin.Staff.Enrol("ann"))))
+				must.Get(laptop.Admit("desktop"))
+				before := laptop.Log()
+				o.Pass(time.Minute)
+				lost := time.Now()
+				o.Pass(time.Minute)
+				must.Get(laptop.Admit("backdated"))
+				var want []string
+				for _, hub := range o.Hubs {
+					hub.Stop()
+				}
+				for _, hub := range o.Hubs[:2] {
+					switch history {
+					case "compacted":
+						storeAsEarlier(t, o, hub, []int64{time.Now().Unix()}, laptop.Log())
+					case "refilled":
+						storeAsEarlier(t, o, hub, []int64{0}, laptop.Log())
+					default:
+						storeAsEarlier(t, o, hub, []int64{began, time.Now().Unix()}, before, laptop.Log())
+						want = []string{"backdated"}
+					}
+					hub.Start()
+				}
+				o.Pass(time.Minute)
+				o.Hubs[2].Start()
+				o.Pass(time.Minute)
+				var got []string
+				for _, s := range must.Get(o.Admin.Evictor.Identify(t.Context(), admin.Clue{User: "ann", Device: "laptop", Since: lost})).Suspects {
+					got = append(got, s.Label)
+				}
+				if !slices.Equal(got, want) {
+					t.Errorf("the suspects are %q, want %q", got, want)
+				}
+			})
+		})
+	}
 }

@@ -122,7 +122,7 @@ func (r *room) commit(next *dossier.Dossier, news dossier.Update, from *peerLink
 	}
 	founded := r.dossier().Log.Len() == 0
 	next, news = r.store.orphans.rejoin(r.store.root, next, news)
-	next, news = next.Stamp(news, time.Now())
+	next, news = next.Stamp(news, time.Now(), r.store.peers.heldUnnoted(founded, from))
 	if p := r.store.peers; news.Signed() && (from == nil || p.steady.Load() == p.roster.Load()) {
 		r.arrived = max(r.arrived, time.Now().Unix())
 	}

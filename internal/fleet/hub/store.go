@@ -90,7 +90,7 @@ func (s *store) replay(entry []byte, afterDamage bool) error {
 	s.misdated = s.misdated || !slices.Equal(believed.Contacts, push.Update.Contacts)
 	next, news, err := merge(s.root, believed)
 	next, news = s.orphans.rejoin(s.root, next, news)
-	next, news = s.stampStored(next, news, r.arrived)
+	next, news = s.stampStored(r, next, news)
 	if errors.Is(err, circle.ErrMissingParent) {
 		s.orphans.add(r.id, push.Update.Records)
 	}

@@ -58,6 +58,7 @@ func (l Loss) IsRescued(log *circle.Log, id circle.DeviceID) bool {
 }
 
 // late takes a join for an early one only if a witness had it in time, since a thief dates his own records.
+// One that was first held under 0.4.0 or earlier has only its date.
 func (l Loss) late(log *circle.Log, join *circle.Record, since time.Time) bool {
 	lodged, held := l.Lodged[join.Subject]
 	switch {
@@ -66,7 +67,7 @@ func (l Loss) late(log *circle.Log, join *circle.Record, since time.Time) bool {
 	case l.Lodged != nil && !held && log.Serves(join.Subject):
 		return true // It can rescue nobody but whoever has kept its keys.
 	}
-	return join.Date().IsZero() || join.Date().After(since) || l.Arrivals[join.ID] > since.Unix()
+	return join.Date().IsZero() || join.Date().After(since) || l.Arrivals[join.ID].After(since.Unix())
 }
 
 // Admitter returns the standby by which a machine comes in, of those that are Lodged: the

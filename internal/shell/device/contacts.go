@@ -54,22 +54,22 @@ func (k *contact) follow(trace replica.Trace, log *circle.Log, now time.Time) {
 }
 
 // contacts remembers who was in touch, and what they knew, across restarts. Losing
-// it, or its latest changes, only makes the device more cautious.
+// it, or its latest changes, only makes the device more cautious, though it then has no word of its own against a backdated join.
 type contacts struct {
 	mu    sync.Mutex
-	of    map[string]contact // by id
-	joins map[string]int64   // when this device first held each, by the record's id
+	of    map[string]contact        // by id
+	joins map[string]circle.Arrival // when this device first held each, by the record's id
 	dirty bool
 }
 
 type savedContacts struct {
-	Version  int                `json:"version"`
-	Contacts map[string]contact `json:"contacts"`
-	Joins    map[string]int64   `json:"joins,omitempty"`
+	Version  int                       `json:"version"`
+	Contacts map[string]contact        `json:"contacts"`
+	Joins    map[string]circle.Arrival `json:"joins,omitempty"`
 }
 
 func (c *contacts) load(home disk.FS) {
-	c.of, c.joins = map[string]contact{}, map[string]int64{}
+	c.of, c.joins = map[string]contact{}, map[string]circle.Arrival{}
 	var saved savedContacts
 	if data, err := disk.ReadFile(home, contactsFile); err == nil && json.Unmarshal(data, &saved) == nil && saved.Version == contactsVersion {
 		c.noteSaved(saved.Contacts)
@@ -167,8 +167,8 @@ func (c *contacts) arrivals(log *circle.Log, now time.Time) circle.Arrivals {
 			continue
 		}
 		id := r.ID.String()
-		if at := c.joins[id]; at == 0 || at > now.Unix() {
-			c.joins[id], c.dirty = now.Unix(), true
+		if at := c.joins[id]; at == 0 || at.After(now.Unix()) {
+			c.joins[id], c.dirty = circle.Arrival(now.Unix()), true
 		}
 		all[r.ID] = c.joins[id]
 	}
@@ -180,7 +180,7 @@ func (c *contacts) include(told circle.Arrivals) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for id, at := range told {
-		if own := c.joins[id.String()]; at > 0 && (own == 0 || at < own) {
+		if at.Replaces(c.joins[id.String()]) {
 			c.joins[id.String()], c.dirty = at, true
 		}
 	}

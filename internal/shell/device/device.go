@@ -119,7 +119,7 @@ func (d *Device) open(m mode) error {
 	d.keys.Store(keys)
 	d.latch = newLatch(d)
 	d.contacts.load(h.Disk)
-	if len(d.contacts.joins) == 0 { // An earlier release noted none.
+	if len(d.contacts.joins) == 0 { // An earlier release noted none, here or at the sponsor.
 		d.contacts.include(h.storedArrivals(keys.Circle))
 	}
 	d.adopter.load(d, keys.Circle)

@@ -65,7 +65,7 @@ func (h *home) inheritArrivals(told circle.Arrivals) error {
 	return c.save(h.Disk, false)
 }
 
-// storedArrivals dates the joins in the home's log by when that was last written. It returns nil if that is not known.
+// storedArrivals says that the joins in the home's log had come by when that was last written. It returns nil if that is not known.
 func (h *home) storedArrivals(id circle.ID) circle.Arrivals {
 	info, err := os.Stat(filepath.Join(h.Home, sidecar.LogName))
 	if err != nil {
@@ -78,7 +78,7 @@ func (h *home) storedArrivals(id circle.ID) circle.Arrivals {
 	all := circle.Arrivals{}
 	for _, r := range log.Records() {
 		if r.Kind == circle.Join {
-			all[r.ID] = info.ModTime().Unix()
+			all[r.ID] = circle.Unnoted(info.ModTime().Unix())
 		}
 	}
 	return all

@@ -80,7 +80,7 @@ func TestADeviceThatIsNewerThanTheLossSparesAnOldMember(t *testing.T) {
 					laptop.down()
 					desktop.down()
 					home := desktop.cfg.Home
-					if err := errors.Join(os.Remove(filepath.Join(home, contactsFile)), os.Chtimes(filepath.Join(home, sidecar.LogName), lost, lost)); err != nil {
+					if err := errors.Join(os.Remove(filepath.Join(home, contactsFile)), os.Chtimes(filepath.Join(home, sidecar.LogName), time.Now(), time.Now())); err != nil {
 						t.Fatal(err)
 					}
 				} else {

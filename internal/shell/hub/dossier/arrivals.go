@@ -16,7 +16,7 @@ func admits(r *circle.Record) bool { return r.Kind == circle.Found || r.Kind == 
 // takeArrival keeps the earlier of two times for a record that admits a device. It passes over any other contact.
 func (d *Dossier) takeArrival(c Contact, news *Update) {
 	id := circle.RecordID(c.Device)
-	if known := d.Arrived(id); c.Time <= 0 || known != 0 && known <= c.Time {
+	if !circle.Arrival(c.Time).Replaces(d.Arrived(id)) {
 		return
 	}
 	if slices.ContainsFunc(d.Log.Records(), func(r *circle.Record) bool { return r.ID == id && admits(r) }) {
@@ -26,10 +26,10 @@ func (d *Dossier) takeArrival(c Contact, news *Update) {
 	}
 }
 
-// Arrived returns when a hub first held a record that admits a device, in Unix seconds, or 0 if none has said.
-func (d *Dossier) Arrived(id circle.RecordID) int64 {
+// Arrived returns when a hub first held a record that admits a device, or 0 if none has said.
+func (d *Dossier) Arrived(id circle.RecordID) circle.Arrival {
 	if i, ok := slices.BinarySearchFunc(d.arrivals, Contact{Device: circle.DeviceID(id)}, compareContacts); ok {
-		return d.arrivals[i].Time
+		return circle.Arrival(d.arrivals[i].Time)
 	}
 	return 0
 }
@@ -38,13 +38,14 @@ func (d *Dossier) Arrived(id circle.RecordID) int64 {
 func (d *Dossier) Arrivals() circle.Arrivals {
 	all := circle.Arrivals{}
 	for _, c := range d.arrivals {
-		all[circle.RecordID(c.Device)] = c.Time
+		all[circle.RecordID(c.Device)] = circle.Arrival(c.Time)
 	}
 	return all
 }
 
 // Stamp gives a time of arrival to each record among the dossier's latest news that needs one, and has come without.
-func (d *Dossier) Stamp(news Update, at time.Time) (*Dossier, Update) {
+// unnoted says that an earlier release may have held them long before.
+func (d *Dossier) Stamp(news Update, at time.Time, unnoted bool) (*Dossier, Update) {
 	if len(news.Records) == 0 {
 		return d, news
 	}
@@ -52,6 +53,9 @@ func (d *Dossier) Stamp(news Update, at time.Time) (*Dossier, Update) {
 	for _, r := range d.Log.Records()[d.Log.Len()-len(news.Records):] {
 		if admits(r) && d.Arrived(r.ID) == 0 {
 			arrival := Contact{Device: circle.DeviceID(r.ID), Time: max(at.Unix(), 1)}
+			if unnoted {
+				arrival.Time = int64(circle.Unnoted(arrival.Time))
+			}
 			next.arrivals = put(next.arrivals, arrival, compareContacts)
 			news.Contacts = append(slices.Clip(news.Contacts), arrival)
 		}
