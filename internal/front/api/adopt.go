@@ -27,15 +27,17 @@ type adoptRequest struct {
 	Phrase string `json:"phrase"`
 	Code   string `json:"code,omitempty"`
 	None   bool   `json:"none,omitempty"`
+	Force  bool   `json:"force,omitempty"`
 }
 
 // Adopt makes the personal hub that printed a code the circle's. With an empty code the circle has none.
-func (c *Client) Adopt(ctx context.Context, code, phrase string) (HubChange, error) {
+// Without force it may fail with CodeLeftWork.
+func (c *Client) Adopt(ctx context.Context, code, phrase string, force bool) (HubChange, error) {
 	phrase, _, err := c.sealPhrase(ctx, phrase)
 	if err != nil {
 		return HubChange{}, err
 	}
-	return post[HubChange](ctx, c, "adopt", adoptRequest{Phrase: phrase, Code: code, None: code == ""})
+	return post[HubChange](ctx, c, "adopt", adoptRequest{Phrase: phrase, Code: code, None: code == "", Force: force})
 }
 
 func (s *circleServer) adopt(r *http.Request) (HubChange, error) {
@@ -51,7 +53,7 @@ func (s *circleServer) adopt(r *http.Request) (HubChange, error) {
 			return HubChange{}, badRequest("%v", err)
 		}
 	}
-	change, err := s.device.Owner().Adopt(r.Context(), code, req.Phrase)
+	change, err := s.device.Owner().Adopt(r.Context(), code, req.Phrase, req.Force)
 	if errors.Is(err, device.ErrHasOrganisation) {
 		err = badRequest("%v", err)
 	}

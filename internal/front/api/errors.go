@@ -24,7 +24,9 @@ const (
 	// CodeIgnored is CodeWaiting for files that never will, since they are ignored.
 	CodeIgnored = "ignored"
 	// CodeIncomplete says that an undo, or the restore of a tree, did what it could, and that this is not all.
-	CodeIncomplete   = "incomplete"
+	CodeIncomplete = "incomplete"
+	// CodeLeftWork says that a hub which is to be given up may have a removed device's last work.
+	CodeLeftWork     = "left-work"
 	CodeCatchingUp   = "catching-up"
 	CodeBadRequest   = "bad-request"
 	CodeWrongPhrase  = "wrong-phrase"

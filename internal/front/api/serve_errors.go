@@ -72,6 +72,7 @@ var causes = []struct {
 	{device.ErrMayBeOld, http.StatusConflict, CodeIncomplete, "upgrade it and let it meet this device, or run `lockbox init --new-circle`, which keeps the files"},
 	{device.ErrUnheard, http.StatusConflict, CodeIncomplete, "bring one in reach, or propose the phrase and confirm it"},
 	{device.ErrMayHaveReturned, http.StatusConflict, CodeIncomplete, ""},
+	{device.ErrLeftWork, http.StatusConflict, CodeLeftWork, ""},
 	{errLocked, http.StatusLocked, "locked", ""},
 	{errStale, http.StatusPreconditionFailed, "changed", ""},
 	{errRelisted, http.StatusPreconditionFailed, "changed", ""},

@@ -6,7 +6,6 @@ import (
 	"net"
 	"strings"
 
-	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/hub"
 	"lockbox/internal/front/api"
 	"lockbox/internal/rules/adoption"
@@ -43,7 +42,7 @@ func (e *env) showHubCode(p *hub.Personal) error {
 type adoptCmd struct {
 	Code string `arg:"" optional:"" help:"What 'lockbox hub --personal' printed."`
 	None bool   `help:"Go on without a hub."`
-	Yes  bool   `short:"y" help:"Go on though the present hub holds the last work of a removed device."`
+	Yes  bool   `short:"y" help:"Go on though the present hub may hold the last work of a removed device."`
 }
 
 // Validate is called by the parser.
@@ -57,23 +56,18 @@ func (c *adoptCmd) Validate() (err error) {
 }
 
 func (c *adoptCmd) Run(ctx context.Context, e *env, client *api.Client) error {
-	s, err := client.Status(ctx)
-	if err != nil {
-		return err
-	}
-	if code, _ := adoption.ParseCode(c.Code); len(s.Left) > 0 && s.PersonalHub != "" && s.PersonalHub != code.Hub.Addr { // With --none it is zero.
-		for _, left := range s.Left {
-			e.notef("Warning: %s left %s with the present hub, which `lockbox recover` reaches only while that is the circle's.", left.Name, text.Count(left.Changes, "change"))
-		}
-		if err := e.confirm(c.Yes, "Give it up all the same?"); err != nil {
-			return err
-		}
-	}
 	phrase, err := e.ownerPhrase()
 	if err != nil {
 		return err
 	}
-	change, err := client.Adopt(ctx, c.Code, phrase)
+	change, err := client.Adopt(ctx, c.Code, phrase, false)
+	if api.HasCode(err, api.CodeLeftWork) {
+		e.notef("Warning: %v.", err)
+		if err := e.confirm(c.Yes, "Give it up all the same?"); err != nil {
+			return err
+		}
+		change, err = client.Adopt(ctx, c.Code, phrase, true)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"lockbox/internal/base/pace"
+	"lockbox/internal/base/text"
 	"lockbox/internal/rules/adoption"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
@@ -19,6 +21,9 @@ const claimWait = 20 * time.Second
 
 // ErrHasOrganisation refuses a personal hub to an enrolled circle.
 var ErrHasOrganisation = errors.New("this circle uses its organisation's hubs, and cannot choose its own")
+
+// ErrLeftWork refuses to give up a hub that may have the only copy of a removed device's last work.
+var ErrLeftWork = errors.New("`lockbox recover` reaches a hub only while it is the circle's")
 
 // A HubChange is a choice of a personal hub that is durable on this device.
 type HubChange struct {
@@ -33,8 +38,9 @@ type HubChange struct {
 }
 
 // Adopt makes the hub that printed a code the circle's, in place of any other. With the zero
-// Code the circle has none. The former hub need not answer.
-func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (HubChange, error) {
+// Code the circle has none. The former hub need not answer, unless a removed device may have left
+// work there. force gives that up.
+func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string, force bool) (HubChange, error) {
 	d := o.d
 	by, err := o.signers.Authority(phrase, d.home.Rand)
 	if err != nil {
@@ -51,7 +57,13 @@ func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (H
 		return HubChange{}, ErrHasOrganisation
 	case n == nil:
 		return HubChange{}, errOffline
-	case code.Hub != org.Hub{}:
+	}
+	if !force {
+		if err := d.checkFormerHub(ctx, code.Hub); err != nil {
+			return HubChange{}, err
+		}
+	}
+	if code.Hub != (org.Hub{}) {
 		claiming, cancel := context.WithTimeout(ctx, claimWait)
 		defer cancel()
 		if err := client.Claim(claiming, d.home.Network, member, log.ID(), code); err != nil {
@@ -92,6 +104,32 @@ func (o *Owner) Adopt(ctx context.Context, code adoption.Code, phrase string) (H
 		change.Former, change.Forwarded = old.Addr, err == nil && bytes.Equal(held, next.Marshal())
 	}
 	return change, d.awaitHub(ctx, code.Hub)
+}
+
+// checkFormerHub fails unless the circle's hub, if another is to replace it, is known to have no removed device's work.
+func (d *Device) checkFormerHub(ctx context.Context, next org.Hub) error {
+	old, r := d.adopter.current.Load().Chosen(), d.replica
+	if old == (org.Hub{}) || old.Key == next.Key || old.Addr == next.Addr { // It has moved, or another has taken its place.
+		return nil
+	}
+	if r.MayLackLeftWork() {
+		asking, cancel := context.WithTimeout(ctx, claimWait)
+		defer cancel()
+		_, _, _ = r.CollectAll(asking) // A failure leaves the doubt.
+	}
+	var left []string
+	for _, work := range r.Status().Left {
+		left = append(left, text.Safe(d.Log().Label(work.Device))+" left "+text.Count(work.Changes, "change"))
+	}
+	switch {
+	case left != nil:
+		return fmt.Errorf("%s with the present hub, and %w", strings.Join(left, " and "), ErrLeftWork)
+	case !r.MayLackLeftWork():
+		return nil
+	case r.Paused():
+		return fmt.Errorf("this device is paused, so it cannot ask the present hub for a removed device's last work, and %w", ErrLeftWork)
+	}
+	return fmt.Errorf("the present hub has not said whether it has a removed device's last work, and %w", ErrLeftWork)
 }
 
 // emptyDepot fetches what the depot holds for this device, for as long as that makes progress.

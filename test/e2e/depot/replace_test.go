@@ -54,3 +54,37 @@ func TestAHubThatWasGivenUpCarriesNothing(t *testing.T) {
 	h.desktop.Run("adopt", h.hub.RunPersonalHub())
 	h.desktop.Deposit("note", "it serves again")
 }
+
+func TestAdoptAsksBeforeItGivesUpAHubThatMayHaveLeftWork(t *testing.T) {
+	h := newHome(t)
+	h.desktop.Up()
+	h.desktop.Run("pause")
+	h.desktop.Stop()
+	h.laptop.Deposit("thesis", "the last chapter")
+	h.laptop.Kill()
+	h.desktop.Run("evict", "laptop", "--yes")
+	h.desktop.Up()
+	code := h.Node("next").RunPersonalHub()
+	refuses := func(reason string) {
+		t.Helper()
+		says(t, h.desktop.Try(nil, "adopt", code), 2, reason)
+		says(t, h.desktop.Try(nil, "adopt", "--none"), 2, reason)
+	}
+	refuses("is paused")
+	h.hub.Kill()
+	h.desktop.Run("resume")
+	refuses("has not said")
+	h.hub.RunPersonalHub()
+	h.desktop.Await("lists the laptop's work", func(s api.Status) bool { return len(s.Left) > 0 })
+	refuses("laptop left 1 change")
+	h.desktop.Run("recover", "laptop", "--yes")
+	h.desktop.Run("adopt", code)
+	reads(t, h.desktop, "thesis", "the last chapter")
+}
+
+func TestAHubThatIsGoneCanBeGivenUpAfterAnEviction(t *testing.T) {
+	h := newHome(t)
+	h.hub.Kill()
+	h.laptop.Run("evict", "desktop", "--yes")
+	says(t, h.laptop.Try(nil, "adopt", "--none", "--yes"), 0, "has not said", "no hub now")
+}
