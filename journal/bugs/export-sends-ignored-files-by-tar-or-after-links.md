@@ -14,6 +14,6 @@
 | Every entry | An ignored repository or `node_modules` is useless without `put`, and its links dangle. |
 | **Each ignored file, and each entry of the topmost ignored directory** | Chosen. Only that directory's own name can be sent, and a synced rule usually has it. |
 
-**Cost.** An exported project does not run until it is put back, or exported with `--true-names`. A name of over 235 bytes is cut short, and stays so.
+**Cost.** An exported project does not run until it is put back, or exported with `--true-names`. The marks had [two faults of their own](repeated-export-restores-old-ignored-files.md).
 
 **Test.** `TestAnExportSendsNothingThatWasIgnoredHoweverItComesBack`, `TestAnIgnoredRepositoryIsExportedTwiceAndPutBackWhole`, `FuzzAnExportedNameIsCoveredAndTurnsBack`.

@@ -218,3 +218,37 @@ func TestAnIgnoredRepositoryIsExportedTwiceAndPutBackWhole(t *testing.T) {
 		t.Errorf("a mark or a spare copy has come back:\n%s", listing)
 	}
 }
+
+func TestARepeatedExportRestoresTodaysIgnoredFilesUnderTheirOwnNames(t *testing.T) {
+	w, a, b := pair(t)
+	long := strings.Repeat("n", 250)
+	names := []string{".env", ".env.ignored-here-backup", "build/out", "build/d/f", "caf\xe9.key", long + ".key", "build/" + long + "/f"}
+	a.Put(".lockboxignore", ".env\nbuild/\n*.key\n")
+	export := func(night string, flags ...string) {
+		for _, name := range names {
+			a.Run("put", "--replace", w.WriteFile("secret", night+name), "t/"+name)
+		}
+		a.Stop()
+		a.Run(append([]string{"export", w.Path("out"), "--path", "t"}, flags...)...)
+		a.Run(append([]string{"export", w.Path("lone") + "/", "--path", "t/.env"}, flags...)...)
+		a.Up()
+	}
+	restore := func(night string) {
+		t.Helper()
+		putCopy(b, w.Path("out"), night)
+		putCopy(b, w.Path("lone"), night+"/lone")
+		w.Settle(a, b)
+		for _, name := range append(names, "lone/.env") {
+			at := night + "/" + name
+			if got := b.Cat(at); got != night+strings.TrimPrefix(name, "lone/") || a.Try(nil, "cat", at).Status == 0 {
+				t.Errorf("%.40q has been sent, or has %.40q", at, got)
+			}
+		}
+	}
+	export("first", "--true-names") // as 0.4.0 did
+	export("second")
+	restore("second")
+	export("third", "--true-names")
+	export("fourth")
+	restore("fourth")
+}

@@ -168,7 +168,7 @@ func (c *exportCmd) Run(ctx context.Context, e *env) error {
 	tree, done := transfer.WithDrafts(ctx, transfer.FromFolder(ctx, d.Files(), c.Path), d.Drafts(), c.Path)
 	fallbackName := path.Base(c.Path)
 	if !c.TrueNames {
-		tree = transfer.Marked(tree)
+		tree = transfer.Marked(tree, fallbackName)
 		if top, _ := d.Files().Stat(ctx, c.Path); top.Ignored { // The tree reports a failure.
 			fallbackName = ignore.Exported(fallbackName)
 		}

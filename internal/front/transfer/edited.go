@@ -55,7 +55,7 @@ func (x *Extraction) makeRoomForFile(dir *os.Root, l leaf) error {
 
 // copyOfOtherKind describes what has a leaf's name, if that has been got or put, and just one of the two is a directory.
 func (x *Extraction) copyOfOtherKind(l leaf) fs.FileInfo {
-	if x.Edited == nil || x.Origin == nil || l.item.Path == "." || !l.dir.before[l.name] {
+	if x.Edited == nil || x.Origin == nil || l.item.Path == "." || !l.dir.had(l.name) {
 		return nil
 	}
 	info, err := x.root.Lstat(filepath.Join(l.dir.path, l.name))
@@ -89,7 +89,7 @@ func HoldsNothing(local string) bool {
 // keepEdits moves out of the way a local file that temp is to replace, with its logs, if it has edits that the folder lacks.
 // temp is not looked at if the item is no file.
 func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
-	if x.Edited == nil || l.dir.unit != nil || !l.dir.before[l.name] {
+	if x.Edited == nil || l.dir.unit != nil || !l.dir.had(l.name) {
 		return nil
 	}
 	info, err := dir.Lstat(l.name)
@@ -97,7 +97,7 @@ func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
 		return nil //nolint:nilerr // The rename reports what matters.
 	}
 	local := x.localPath(l)
-	logs := slices.DeleteFunc(slices.Clone(sqlite.Logs[:]), func(suffix string) bool { return !HasLog(local, suffix) })
+	logs := logsOf(local)
 	if len(logs) == 0 && info.Mode().IsRegular() && l.item.Mode.IsRegular() && info.Size() == l.item.Size && sameBytes(dir, l.name, temp) {
 		return nil
 	} else if isInUse(dir, l.name) {
@@ -109,14 +109,26 @@ func (x *Extraction) keepEdits(dir *os.Root, l leaf, temp string) error {
 		return nil
 	}
 	aside := asideFor(l.name, ignored || l.item.Ignored)
+	if err := renameWithLogs(dir, l.name, aside, logs); err != nil {
+		return err
+	}
+	x.Warn(fmt.Sprintf("%s had changes that the folder lacks, and is now %s", local, filepath.Join(filepath.Dir(local), aside)))
+	return nil
+}
+
+// logsOf returns the suffixes of the SQLite logs that a local file has.
+func logsOf(local string) []string {
+	return slices.DeleteFunc(slices.Clone(sqlite.Logs[:]), func(suffix string) bool { return !HasLog(local, suffix) })
+}
+
+func renameWithLogs(dir *os.Root, from, to string, logs []string) error {
 	for i, suffix := range append([]string{""}, logs...) {
-		if err := renameIfFree(dir, l.name+suffix, aside+suffix); err != nil && i > 0 {
-			return errors.Join(err, dir.Rename(aside, l.name))
+		if err := renameIfFree(dir, from+suffix, to+suffix); err != nil && i > 0 {
+			return errors.Join(err, dir.Rename(to, from))
 		} else if err != nil {
 			return err
 		}
 	}
-	x.Warn(fmt.Sprintf("%s had changes that the folder lacks, and is now %s", local, filepath.Join(filepath.Dir(local), aside)))
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/rules/ignore"
 	"lockbox/internal/rules/localname"
 	"lockbox/internal/rules/sqlite"
 	"lockbox/internal/rules/unit"
@@ -58,10 +59,18 @@ type directory struct {
 	// called has those names by the folder's, for which they stand.
 	called map[string]string
 	unit   *stagedUnit // nil outside one
+	// takenOver has the names that takeOver has added to those.
+	takenOver sync.Map
 
 	mu     sync.Mutex // held while a name is claimed, too
 	placed []*Item    // for Wrote, once the directory is durable
 	logs   []string   // the names of the databases' logs that this extraction writes
+}
+
+// had reports whether a name's entry is from before this extraction.
+func (d *directory) had(name string) bool {
+	_, takenOver := d.takenOver.Load(name)
+	return d.before[name] || takenOver
 }
 
 // A leaf is a file or link, and where it goes.
@@ -101,7 +110,11 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 				continue
 			} else if err == nil {
 				made = append(made, top.dir)
-				leaves <- top
+				if err := x.takeOver(top.dir, top); err != nil {
+					x.failures.Add(err)
+				} else {
+					leaves <- top
+				}
 				continue
 			}
 		}
@@ -116,9 +129,16 @@ func (x *Extraction) Run(tree Tree, target, fallbackName string) error {
 		}
 		name := x.localName(parent, own)
 		last = parent
+		if own == "." || own == ".." || !filepath.IsLocal(name) || filepath.Base(name) != name {
+			err = fmt.Errorf("%s: this system does not allow the name", it.Path)
+		} else if path.Base(parent.own) == ignore.LongNames {
+			err = x.takeOver(dirs[path.Dir(parent.own)], leaf{parent, name, own, it})
+		} else {
+			err = x.takeOver(parent, leaf{parent, name, own, it})
+		}
 		switch {
-		case own == "." || own == ".." || !filepath.IsLocal(name) || filepath.Base(name) != name:
-			x.failIn(parent, fmt.Errorf("%s: this system does not allow the name", it.Path))
+		case err != nil:
+			x.failIn(parent, err)
 		case !it.Mode.IsDir():
 			leaves <- leaf{parent, name, own, it}
 		default:
@@ -244,7 +264,7 @@ func (x *Extraction) makeDirectory(l leaf) (*directory, error) {
 		return x.stage(l)
 	}
 	dir := &directory{path: filepath.Join(l.dir.path, l.name), own: l.item.Path, item: l.item, unit: l.dir.unit}
-	if l.dir.before[l.name] {
+	if l.dir.had(l.name) {
 		info, err := x.existingDirectory(dir.path)
 		if err != nil {
 			return nil, err

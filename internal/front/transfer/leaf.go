@@ -62,7 +62,7 @@ func (x *Extraction) writeLeaf(dir *os.Root, l leaf) (err error) {
 	if err == nil {
 		err = makeWay(dir, l, temp)
 	}
-	if err == nil && l.dir.before[l.name] {
+	if err == nil && l.dir.had(l.name) {
 		err = dir.Rename(temp, l.name)
 	} else if err == nil {
 		l.name, err = x.claim(l, func(name string) error { return renameIfFree(dir, temp, name) })

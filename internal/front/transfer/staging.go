@@ -35,7 +35,7 @@ func (u *stagedUnit) place() string { return filepath.Join(u.at.dir.path, u.at.n
 // stage returns the directory in which to write a unit.
 func (x *Extraction) stage(l leaf) (*directory, error) {
 	u := &stagedUnit{top: l.item, at: l, temp: filepath.Join(l.dir.path, tempFor(l.name))}
-	if l.dir.before[l.name] {
+	if l.dir.had(l.name) {
 		if _, err := x.existingDirectory(u.place()); err != nil {
 			return nil, err
 		}
@@ -88,7 +88,7 @@ func (x *Extraction) finishUnit(u *stagedUnit) error {
 	needless := x.hasAllOf(u.temp, part)
 	var old, scratch []LocalEntry
 	var err error
-	existed := u.at.name == "." || u.at.dir.before[u.at.name]
+	existed := u.at.name == "." || u.at.dir.had(u.at.name)
 	if existed {
 		old, scratch, err = listUnit(x.Origin, local, u.top.Path, u.top.Unit)
 	}

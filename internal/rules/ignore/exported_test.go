@@ -8,7 +8,7 @@ import (
 )
 
 func FuzzAnExportedNameIsCoveredAndTurnsBack(f *testing.F) {
-	for _, name := range []string{".env", "a.tar.gz", FileName, ExportList, "..ignored-here-backup", "x.ignored-here-backup.key", strings.Repeat("é", 127)} {
+	for _, name := range []string{".env", "a.tar.gz", FileName, ExportList, "..ignored-here-backup", "x.ignored-here-backup.key", strings.Repeat("é", 127), "caf\xe9.key", LongNames, ".env.ignored-here-backup"} {
 		f.Add(name)
 	}
 	f.Fuzz(func(t *testing.T, name string) {
@@ -22,7 +22,7 @@ func FuzzAnExportedNameIsCoveredAndTurnsBack(f *testing.F) {
 		if !(Rules{}).Cover(marked, false) || len(marked) > folder.MaxName {
 			t.Fatalf("%q is exported as %q", name, marked)
 		}
-		if own, ok := Unexported(marked); ok && own != name && marked != name {
+		if own, ok := Unexported(marked); own != name && (ok || !TooLongToMark(name)) && strings.Trim(name, ".") != "" {
 			t.Fatalf("%q comes back as %q", name, own)
 		}
 	})

@@ -18,13 +18,19 @@ func isAside(name string) bool { return strings.Contains(name, asideMark) }
 // AsideName returns another name for an ignored file, which any rules cover. It takes
 // its tag from random, which is from crypto/rand.Text.
 func AsideName(name, random string) string {
-	const tagLength, longestExt = 6, 16
-	stem, ext := name, path.Ext(name)
-	if ext == stem || len(ext) > longestExt {
-		ext = ""
-	}
+	const tagLength = 6
+	stem, ext := splitExt(name)
 	tail := asideMark + strings.ToLower(random[:tagLength]) + ext
-	return strings.ToValidUTF8(stem[:min(len(stem)-len(ext), folder.MaxName-len(tail))], "") + tail
+	return strings.ToValidUTF8(stem[:min(len(stem), folder.MaxName-len(tail))], "") + tail
+}
+
+// splitExt finds where a mark goes in a name.
+func splitExt(name string) (stem, ext string) {
+	const longestExt = 16
+	if ext = path.Ext(name); ext == name || len(ext) > longestExt {
+		return name, ""
+	}
+	return strings.TrimSuffix(name, ext), ext
 }
 
 var (
