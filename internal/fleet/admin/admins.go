@@ -13,6 +13,7 @@ import (
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/dossier"
+	"lockbox/internal/shell/hub/wire"
 )
 
 const (
@@ -121,6 +122,7 @@ var ErrUnclosed = errors.New("the hubs in reach may have lost some of their enro
 
 // Revoke makes the hubs refuse an admin. The records that it signed stay valid, and
 // since its ledger can refill no hub, its evictions are entered in this one.
+// Of the admin who holds the root key, it only closes the former keys that a rotation has left open.
 // Announce says afterwards which hubs have yet to hear. With an ErrUncopied or an ErrUnclosed the revocation stands.
 func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 	before, _ := co.pool.recall(ctx) // A new list makes the hubs forget who has refilled them.
@@ -130,10 +132,13 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 		if len(certs) == 0 {
 			return fmt.Errorf("no admin is called %q: `lockbox admin admins` lists them", name)
 		}
-		for _, cert := range certs {
-			if cert.Key == co.self.cert.Key {
+		if own := func(c *org.Cert) bool { return c.Key == co.self.cert.Key }; slices.ContainsFunc(certs, own) {
+			certs = slices.DeleteFunc(certs, func(c *org.Cert) bool { return co.self.register.IsAdmin(c) || co.self.register.ClosedAt(c.Key) != 0 })
+			if len(certs) == 0 {
 				return errors.New("the admin who holds the root key cannot be revoked")
 			}
+		}
+		for _, cert := range certs {
 			switch {
 			case len(d.running) == 0 || co.self.register.ClosedAt(cert.Key) != 0: // Without a hub, this home may lack many honest grants.
 			case co.self.register.IsAdmin(cert) && !co.haveGrantsOf(cert.Key, d.running):
@@ -163,10 +168,14 @@ func (co *Colleagues) Revoke(ctx context.Context, name string) error {
 
 // haveGrantsOf reports whether one of some hubs has lost nothing since an admin was appointed, or has been refilled by them.
 func (co *Colleagues) haveGrantsOf(admin org.Key, hubs []reply[standing]) bool {
-	appointed := max(co.self.register.CertifiedAt(admin), co.self.home.firstMet())
 	return slices.ContainsFunc(hubs, func(r reply[standing]) bool {
-		return r.value.memory.Logs <= appointed || slices.Contains(r.value.memory.Refilled, admin)
+		return co.remembersAllOf(admin, r.value.memory) || slices.Contains(r.value.memory.Refilled, admin)
 	})
+}
+
+// remembersAllOf reports whether a hub has lost nothing since an admin was appointed.
+func (b base) remembersAllOf(admin org.Key, hub *wire.Memory) bool {
+	return hub.Logs <= max(b.self.register.CertifiedAt(admin), b.self.home.firstMet())
 }
 
 func (co *Colleagues) certified(name string) []*org.Cert {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"lockbox/internal/rules/org"
 	"lockbox/internal/rules/share"
@@ -27,6 +28,8 @@ type Rotation struct {
 	Resumed bool     `json:"resumed"` // an earlier run had made the key
 	Revoked []string `json:"revoked,omitempty"`
 	Unheard []string `json:"unheard,omitempty"`
+	// Unclosed are the admins whose former keys' grants are still taken from any hub or admin that brings them, until Revoke.
+	Unclosed []string `json:"unclosed,omitempty"`
 }
 
 // RotateRoot gives the organisation a new root key, and a new key to the admin whose home holds it.
@@ -65,6 +68,10 @@ func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Hando
 		_, replaced := b.self.rootKeys()
 		return cmp.Or(replaced, err)
 	}
+	hubs, err := b.pool.recall(ctx)
+	if err != nil {
+		return err
+	}
 	if err := confirm(b.carryOver(b.lists.draftAfter(b.lists.Hubs()), k)); err != nil {
 		return err
 	}
@@ -78,6 +85,7 @@ func (b base) beginRotation(ctx context.Context, r *Rotation, confirm func(Hando
 			return err
 		}
 		r.Revoked = b.carryOver(d, k).Strangers
+		d.closing = slices.DeleteFunc(d.closing, func(key org.Key) bool { return b.mayLackGrantsOf(key, d, hubs) })
 		if err := b.handOver(d, k); err != nil {
 			return err
 		} else if err := b.self.ledger.markInherited(b.self.cert.Key); err != nil { // The ledger stays in this home.
@@ -108,6 +116,33 @@ func (b base) carryOver(d *draft, k *keys) (h Handover) {
 		h.Hubs = append(h.Hubs, hub.Addr)
 	}
 	return h
+}
+
+// mayLackGrantsOf reports whether the hubs have lost their disks since an admin was appointed, and one whom a draft keeps has yet to
+// refill them. This home's own refill proves nothing, since it may be a restored one.
+func (b base) mayLackGrantsOf(key org.Key, d *draft, hubs memory) bool {
+	if slices.ContainsFunc(hubs.told, func(m *wire.Memory) bool { return b.remembersAllOf(key, m) }) {
+		return false
+	}
+	return slices.ContainsFunc(b.self.register.Admins(), func(c *org.Cert) bool {
+		return slices.Contains(d.Admins, c.ID()) && !slices.ContainsFunc(hubs.told, func(m *wire.Memory) bool { return slices.Contains(m.Refilled, c.Key) })
+	})
+}
+
+// unclosedBy names the admins with a key that a rotation has revoked, and has not closed.
+func (b base) unclosedBy(rotation []byte) (names []string) {
+	n, err := org.ParseNotice(rotation)
+	if err != nil {
+		return nil // Open has checked it.
+	}
+	changes := b.self.register.Changes()
+	for _, c := range b.self.register.Admins() {
+		first := slices.IndexFunc(changes, func(n *org.Notice) bool { return slices.Contains(n.List.RevokedAdmins(), c.Key) })
+		if first >= 0 && changes[first].ID == n.ID && b.self.register.ClosedAt(c.Key) == 0 {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // handOver puts new keys in k, with the notices that announce them.
@@ -191,6 +226,9 @@ func (b base) finishRotation(ctx context.Context, r *Rotation) error {
 		k, err := b.self.rootKeys()
 		if err != nil {
 			return err
+		}
+		if len(k.Rotation) > 0 {
+			r.Unclosed = b.unclosedBy(k.Rotation[0])
 		}
 		k.Rotation = nil
 		return b.self.home.saveKeys(k)

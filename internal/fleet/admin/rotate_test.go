@@ -380,3 +380,45 @@ func TestAReportIsCheckedWithTheKeyOfItsTime(t *testing.T) {
 		wantRows(t, o, "policy", "//the root key/root key rotated", "//the root key/standby: on, 1000000000 bytes", "//the root key/standby: on, 1000000000 bytes")
 	})
 }
+
+func TestARotationAtEmptiedHubsVoidsNothingThatAColleagueBringsBack(t *testing.T) {
+	for name, refillsFirst := range map[string]bool{"before the colleague's refill": false, "after it": true} {
+		t.Run(name, func(t *testing.T) {
+			hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+				sam := adminOn(t, o, "sam")
+				backup := copyRoot(t, o)
+				laptop := o.Circle("ann", "laptop")[0]
+				announce(t, o)
+				must.Get(sam.Colleagues.Admins(t.Context()))
+				laptop.Stop()
+				o.Check(o.Admin.Close())
+				o.Cut("sam", "hub1", "hub2", "hub3")
+				o.Pass(time.Minute)
+				emptyHubs(o)
+				refill := func() {
+					o.Heal()
+					o.Pass(time.Minute)
+					must.Get(sam.Operator.Refill(t.Context()))
+				}
+
+				o.Home = backup.Home
+				o.Admin = o.Keep(admin.Open(o.Config(o.Home)))
+				must.Get(o.Admin.Operator.Refill(t.Context()))
+				if refillsFirst {
+					refill()
+				}
+				if r := rotate(t, o); (r.Unclosed == nil) != refillsFirst {
+					t.Fatalf("the rotation leaves %q open", r.Unclosed)
+				} else if !refillsFirst {
+					refill()
+					o.Check(o.Admin.Colleagues.Revoke(t.Context(), r.Unclosed[0]))
+				}
+				wantError(t, o.Admin.Colleagues.Revoke(t.Context(), "Example"), "cannot be revoked")
+				o.Pass(5 * time.Second)
+				o.Start(laptop)
+				o.Pass(5 * time.Second)
+				wantConnected(t, laptop)
+			})
+		})
+	}
+}

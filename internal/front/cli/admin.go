@@ -15,6 +15,7 @@ import (
 	"lockbox/internal/base/disk"
 	"lockbox/internal/base/text"
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/shell/hub/dossier"
 	"lockbox/internal/shell/link"
 )
 
@@ -211,9 +212,13 @@ func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 		if err != nil && !errors.Is(err, admin.ErrUncopied) && !errors.Is(err, admin.ErrUnclosed) {
 			return err
 		}
+		who := c.Name
+		if dossier.Fold(who) == dossier.Fold(a.Name()) {
+			who += "'s former key"
+		}
 		if unheard := a.Operator.Announce(ctx); unheard != nil {
 			return cmp.Or[error](e.result(map[string]any{"revoked": c.Name, "unheard": unheard.Hubs}, func() {
-				e.printf("%s is revoked, but can still act through %s.", c.Name, strings.Join(unheard.Hubs, ", "))
+				e.printf("%s is revoked, but can still act through %s.", who, strings.Join(unheard.Hubs, ", "))
 			}), errors.Join(unheard, err))
 		} else if err != nil {
 			return err
@@ -223,7 +228,7 @@ func (c *adminRevokeCmd) Run(ctx context.Context, e *env) error {
 			e.notef("Void, and not carried out: %s by revoked admins. `lockbox admin approvals` lists them.", text.Count(len(void), "request"))
 		}
 		return e.result(map[string]string{"revoked": c.Name}, func() {
-			e.printf("Every hub now refuses %s. The evictions that they made stand.", c.Name)
+			e.printf("Every hub now refuses %s. The evictions that they made stand.", who)
 		})
 	})
 }

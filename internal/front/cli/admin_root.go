@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"strings"
 
 	"lockbox/internal/base/text"
@@ -65,6 +66,9 @@ func (c *rootRotateCmd) Run(ctx context.Context, e *env) error {
 		return e.confirm(c.Yes, "Replace the root key? Every backup of this home becomes useless.")
 	})
 	err = answered(err, func() error { return e.result(r, func() { showRotation(e, r) }) })
+	if err == nil && r.Unclosed != nil {
+		err = fmt.Errorf("the old keys' enrolments and reinstatements may not all be back, since %w", admin.ErrForgotten)
+	}
 	if admin.IsWaiting(err) {
 		return waitError(err)
 	}
@@ -78,6 +82,9 @@ func showRotation(e *env, r *admin.Rotation) {
 	e.printf("The root key is now\n  %s\nBack this home up now, and restart any console or server that runs from it.", r.Root)
 	if r.Unheard != nil {
 		e.printf("Until they reach another hub, these still obey the old key: %s.", strings.Join(r.Unheard, ", "))
+	}
+	for _, name := range r.Unclosed {
+		e.printf("The hubs still take what the old key of %[1]q has granted. Have the other admins run `lockbox admin refill`, and then end that with `lockbox admin revoke %[1]q`.", name)
 	}
 	e.printf("An earlier copy of this home also has the hubs' keys. %s", replaceHubs)
 }
