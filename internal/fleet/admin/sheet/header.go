@@ -25,6 +25,7 @@ type table struct {
 	odd     numbered   // the last row, if it then had several cells and no person
 
 	title    int // the line of what could be another list's, or 0
+	stranger int // that of the last row, if it had the shape of a row and nobody in it
 	lastLine int // on which the last row that is not blank ended
 	shifts   shifts
 

@@ -26,7 +26,7 @@ func TestAListIsReadInOneWayOrRefused(t *testing.T) {
 		"user,manager\nann,boss\nmanager,email\nboss,bob\n":                            "lines 1 and 3 could each be",
 		"user,manager\na@x.example,b@x.example\nboss,email\nb@x.example,c@x.example\n": "line 3 has no address",
 		"user,manager\na@x.example,Bo\nline manager,name\nb@x.example,Cy\n":            "line 3 has no address",
-		"user,device\na@x.example,pc\nbob,laptop\nc@x.example,pc\n":                    "[a@x.example bob c@x.example]",
+		"user,device\na@x.example,pc\nbob,laptop\nc@x.example,pc\n":                    "line 3 could be the title",
 		"user,note\n\n,\n": "there are no rows",
 	} {
 		rows, err := Read(strings.NewReader(list), nobody, "user")

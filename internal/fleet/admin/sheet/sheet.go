@@ -102,6 +102,10 @@ func (t *table) rows(data []byte, columns []string) ([]Row, error) {
 			if err := hidesHeader(raw, bad.Line, columns); err != nil {
 				return nil, err
 			}
+			if err := t.followsTitle(strings.Split(strings.ReplaceAll(string(raw), `"`, ""), string(t.Comma)), bad.Line); err != nil {
+				return nil, err
+			}
+			t.lastLine = bad.Line
 			row.Line, row.Err = bad.Line, errors.New("a quotation mark is out of place: quote the whole cell, and double any mark inside it")
 			rows = append(rows, row)
 			continue

@@ -94,7 +94,7 @@ func TestRowsThatAreNoPeopleAreNamed(t *testing.T) {
 		"a@x.example\na@x.example; b@x.example\nb@x.example (left)\n2":          "3 4 5",
 		"ann\nBob Lee\n007\nc@x.example\nGrand Total\n(4 rows)\nCount Basie":    "6 7",
 	} {
-		rows, err := Read(strings.NewReader("user,note\n"+list), nobody, "user")
+		rows, err := ReadNewcomers(strings.NewReader("user,note\n"+list), nobody, "user")
 		CheckPeople(rows)
 		var bad []string
 		for _, r := range rows {

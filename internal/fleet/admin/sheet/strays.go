@@ -72,22 +72,33 @@ func (t *table) followsOtherHeadings(record []string, line int) error {
 }
 
 // followsTitle fails if a person's row is below what could be the title of another list, such as of those who stay.
-// That is a lone cell with nobody in it, which stands outside the users' column, or reads like no login.
+// That is any row with nobody in it, unless it has the shape of a row. A mistyped login that stands alone is one too.
 func (t *table) followsTitle(record []string, line int) error {
-	if t.newcomers || !t.peopled {
+	if t.newcomers || t.lastLine == 0 {
 		return nil
-	} else if t.title != 0 && t.isUsers(record) {
-		return fmt.Errorf("line %d could be the title of another list: remove it, with any rows below it that are not meant", t.title)
+	} else if t.stranger != 0 && line > t.lastLine+1 {
+		t.title = t.stranger // A blank line sets it apart.
 	}
-	cells := slices.DeleteFunc(slices.Clone(record), func(cell string) bool { return clean(cell) == "" })
-	if len(cells) != 1 || t.isPerson(cells[0]) || !strings.ContainsFunc(cells[0], unicode.IsLetter) {
-		return nil
-	}
-	text := clean(cells[0])
-	if setApart := line > t.lastLine+1; strings.HasSuffix(text, ":") || setApart && (t.user(record) == "" || strings.Contains(text, " ")) {
+	t.stranger = 0
+	hasText := strings.ContainsFunc(strings.Join(record, ""), func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
+	switch {
+	case t.title != 0 && t.isUsers(record):
+		return fmt.Errorf("line %d could be the title of another list, since it has no address or known user: correct it, or remove it with any rows below it that are not meant", t.title)
+	case !hasText || slices.ContainsFunc(record, t.isOnlyPerson):
+	case line == t.lastLine+1 && t.hasRowsShape(record):
+		t.stranger = line
+	default:
 		t.title = line
 	}
 	return nil
+}
+
+// hasRowsShape reports whether a row has every cell that is wanted, none beyond the headings, and more than a title's one text. Where a list
+// has only addresses to go by, a row without one has not.
+func (t *table) hasRowsShape(record []string) bool {
+	lacks := func(at int) bool { return at >= len(record) || clean(record[at]) == "" }
+	differs := func(cell string) bool { return clean(cell) != "" && clean(cell) != t.user(record) }
+	return blank(record[min(len(record), len(t.header)):]) && !slices.ContainsFunc(t.indexes, lacks) && slices.ContainsFunc(record, differs) && (len(t.indexes) > 1 || !t.addressed)
 }
 
 // swallowsRows fails if a quoted cell runs over lines that are rows by themselves, as between two ditto marks.

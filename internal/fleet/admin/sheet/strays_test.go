@@ -34,7 +34,21 @@ func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
 		"user,note\nann,left\n\nStaying on\nzoe,\n":              "line 4 could be the title",
 		"name,user\nA,ann\n,\nStaying,\nZ,zoe\n":                 "line 4 could be the title",
 		"user\nann\nStaying:\nzoe\n":                             "line 3 could be the title",
-		"user\nann\n\nbbo\nzoe\n":                                "[ann bbo zoe]",
+		"user\nann\n\nbbo\nzoe\n":                                "line 4 could be the title",
+		"user\nann\nSTAYING\nzoe\n":                              "line 3 could be the title",
+		"user\nann\nThose who stay\n\nzoe\n":                     "line 3 could be the title",
+		"user\nstranger\nStaying\nzoe\n":                         "line 3 could be the title",
+		"user\nann\nStaying \"for now\"\nzoe\n":                  "line 3 could be the title",
+		"user\nann\nStaying, for now\nzoe\n":                     "line 3 could be the title",
+		"user\nann\nStaying (hr@x.example)\nzoe\n":               "line 3 could be the title",
+		"user\nann\n31.12.2030\nzoe\n":                           "line 3 could be the title",
+		"name,user\nA,ann\nStaying,\nZ,zoe\n":                    "line 3 could be the title",
+		"name,user\nA,ann\nStaying,Staying\nZ,zoe\n":             "line 3 could be the title",
+		"name,user\nA,ann\n,\nStaying,keep\nZ,zoe\n":             "line 4 could be the title",
+		"name,user\nA,ann\nStaying,keep\n,\nZ,zoe\n":             "line 3 could be the title",
+		"name,user\nA,a@x.example\nStaying,keep\nZ,zoe\n":        "line 3 could be the title",
+		"name,user\nA,ann\nB,bbo\nZ,zoe\n":                       "[ann bbo zoe]",
+		"user\na@x.example\nb@y.example\nzoe\n":                  "[a@x.example b@y.example zoe]",
 		"user,note\nann,left\n\nChecked by HR\n":                 "[ann Checked by HR]",
 		"user,note\nann,theft\nbob,\"\nzoe,\"\n":                 "line 3 opens a quotation mark",
 		"user,note\r\nnew,\"\r\nnewer,\"\r\n":                    "line 2 opens a quotation mark",
@@ -72,4 +86,11 @@ func FuzzAPersonAboveTheHeadingsIsNotPassedOver(f *testing.F) {
 			t.Fatalf("%q gives %v", list, rows)
 		}
 	})
+}
+
+func TestAnUnknownUsersDeviceIsOnlyABadRow(t *testing.T) {
+	rows, err := Read(strings.NewReader("user,device\na@x.example,pc\nbob,laptop\nc@x.example,pc\n"), nobody, "user", "device")
+	if err != nil || len(rows) != 3 {
+		t.Errorf("got %v and %v", rows, err)
+	}
 }
