@@ -186,6 +186,12 @@ func (c *contacts) include(told circle.Arrivals) {
 	}
 }
 
+func (c *contacts) metHub() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.of[hubContact].Heads != nil
+}
+
 func (c *contacts) hubHas(log *circle.Log) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

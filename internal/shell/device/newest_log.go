@@ -14,6 +14,7 @@ import (
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/org"
 	"lockbox/internal/shell/hub/client"
+	"lockbox/internal/shell/hub/dossier"
 )
 
 const (
@@ -49,18 +50,25 @@ func (d *Device) FetchLog(ctx context.Context) {
 	if hubs == nil || keys.Sign == nil {
 		return
 	}
-	hub := client.New(client.Config{
+	cfg := client.Config{
 		Key: keys.Sign, Circle: keys.Circle, Hubs: hubs, Network: d.home.Network, Logger: d.home.Logger, Near: d.home.sites(),
 		Log: d.replica.Log, Merge: d.replica.Merge, Rewrapped: func(circle.Epoch) bool { return false },
 		Answered: func(bool) {}, SaveHubs: func(*org.HubList) {}, Addrs: func() []string { return nil },
 		Introduce: func(circle.DeviceID, []string, bool) {}, Relayed: func(c net.Conn) { _ = c.Close() },
-	})
+	}
+	// Admins take a device that connects and gives no version for the first release. But a stopped
+	// one does not know what the depot holds, so it leaves an earlier report of its unsynced files alone.
+	if condition := d.condition(); condition.Unsynced == 0 || !d.contacts.metHub() {
+		cfg.Condition = func() dossier.Condition { return condition }
+	}
+	hub := client.New(cfg)
 	ctx, cancel := context.WithTimeout(ctx, newestWait+gatherWait)
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer cancel()
 	running.Go(func() { hub.Run(ctx) })
 	d.owner.fetched.Store(awaitChecked(ctx, hub))
+	hub.ReportLast(ctx)
 	d.contacts.include(hub.Arrivals(ctx))
 }
 

@@ -149,3 +149,19 @@ func TestARepeatedEvictionSparesARescuedMachine(t *testing.T) {
 		}
 	})
 }
+
+func TestADeviceThatEvictsBeforeItsFirstStartGivesItsVersion(t *testing.T) {
+	onCampus(t, 1, func(c *campus) {
+		laptop, fresh := c.nodes[0], c.add()
+		must.Get(Join(fresh.ctx(), fresh.cfg, laptop.invite(), "fresh", false))
+		d := must.Get(OpenOffline(fresh.cfg))
+		defer d.Close()
+		d.FetchLog(fresh.ctx())
+		time.Sleep(time.Minute)
+		for _, listed := range must.Get(c.helpdesk.Fleet.Devices(fresh.ctx(), "user")) {
+			if listed.LastContact.IsZero() || listed.TooOld() {
+				t.Errorf("admins are told %+v", listed)
+			}
+		}
+	})
+}
