@@ -73,13 +73,13 @@ Each played `rescues`, `stocked` and the three mishaps about equally. [Every fai
 That is 45,000 different schedules with 9 failures. In none were bytes lost that a user still wanted, though the fault of 9200008992 could have lost some.
 No build has passed 20,000 without a failure, and the last three fixes and the sparing of an evicted circle's deposits came after the last sweep. `mishap-cut` passed 200 schedules at 152a967a, with 472 times inside an addition.
 
-The rules of [a rescue's checkpoints](rescue-and-checkpoints.md) were swept on several builds up to 955114d1: about 10,300 fresh schedules, most of `mishap-trip`, and not the 20,000 intended. Six failed. One is fixed, two were the twin's old rule, and three are open:
+The rules of [a rescue's checkpoints](rescue-and-checkpoints.md) were swept on several builds up to 955114d1: about 10,300 fresh schedules, most of `mishap-trip`, and not the 20,000 intended. Six failed. One is fixed, two were the twin's old rule, and three were traced later:
 
 | Seed | What the trace shows |
 |---|---|
-| `mishap-three` 8200000091 | **A loop.** A rescued machine puts a lost file back to an earlier version that it takes to be in reach. Nobody supplies that, so the change is waived, and made again about once a second without end (`reconciler.mend`). The lost file stays listed. |
-| `stocked` 8200000578 | A last rescue lacks one conflict copy that the members show. Not traced. |
-| `mishap-trip` 8100000292 | A lost device's parcel holds only a difference from a lost base. `recover` calls that incomplete until `--discard`, though both are waived (`leftIn`). |
+| `mishap-three` 8200000091 | [Fixed](bugs/a-lost-file-is-put-back-to-a-rename.md). A rescued machine put a lost file back once a second, without end. |
+| `stocked` 8200000578 | [Fixed](bugs/a-carrier-that-was-thought-lost-stays.md). The rescue was right, and the members had a spare copy. |
+| `mishap-trip` 8100000292 | [The check's fault](bugs/check-wants-a-recovery-of-a-lost-edit-to-pass.md). `recover` rightly names an edit whose base is lost. |
 
 ## What it takes
 

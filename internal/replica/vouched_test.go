@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/must"
 	"lockbox/internal/rules/folder"
 )
 
@@ -409,4 +411,52 @@ func TestALostSaveUncoversNoLostSaveThatACheckpointLists(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestALostFileIsNotPutBackToARenameOfLostBytes(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "tablet")
+	laptop := n[0]
+	m := w.unkept(laptop, n[1], func() {
+		laptop.put("draft", random(200_000))
+		laptop.move("draft", "deck")
+		w.run(5 * time.Second)
+		w.work(laptop)
+		laptop.put("deck", random(200_000))
+		w.forgets(laptop, n[1])
+	})
+	m.wantTold("deck")
+	written := m.archive.log.Frontier.Dots().Len()
+	w.work(m)
+	m.wantAbsent("deck", fs.ErrNotExist)
+	if more := m.archive.log.Frontier.Dots().Len() - written; more > 0 {
+		t.Errorf("it has written %d more versions", more)
+	}
+}
+
+func TestRecoveryNamesAnEditThatWasGivenUpWithItsBase(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "tablet", "desktop")
+	laptop, tablet, desktop, film := n[0], n[1], n[2], random(4<<20)
+	w.depot.SetInventories(100_000)
+	w.depot.SetQuota(1 << 20)
+	w.together(laptop, tablet, func() { laptop.put("film", film); w.run(10 * time.Second) })
+	w.work(laptop, func() {
+		laptop.put("film", slices.Concat([]byte("edit"), film[4:]))
+		laptop.put("note", []byte("kept"))
+	})
+	w.lose(laptop, tablet)
+	m, _ := w.rescue()
+	w.work(m)
+	w.meet(m, desktop)
+	desktop.mu.Do(func() { must.Get(0, desktop.waive(desktop.archive.firm.Waiting())) })
+	if w.run(time.Second); len(desktop.archive.firm.Waived()) == 0 {
+		t.Fatal("the film has not been given up")
+	}
+	w.visit(desktop, func() {
+		if err := desktop.recover(laptop); !errors.Is(err, ErrLeftIncomplete) || !strings.Contains(err.Error(), "film") {
+			t.Errorf("recovery says %v", err)
+		}
+	})
+	w.discard(desktop, laptop)
+	w.visit(desktop, func() { must.Get(0, desktop.recover(laptop)) })
+	desktop.wantFile("note", []byte("kept"))
 }

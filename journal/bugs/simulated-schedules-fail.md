@@ -10,7 +10,7 @@ Each fix was tried on that commit too, since a pass on a later one proves nothin
 A sweep of 100,000 seeds from 8200000000, with 10,000 of each of the three scenes, had 18 failures. It ran in batches on the builds from fc026256 to 51777c59.
 The sixteen in the table still failed at 9b1f5711. The fixes from 8200068583 on were also tried there.
 
-Three open ones repeat only up to fb07d6dc, since later changes have shifted their schedules, and not because they were mended: 8600004891, 9400003517 of `tight-three`, and 9200000913 of `stocked`. They have no script.
+Two open ones repeat only up to fb07d6dc, since later changes have shifted their schedules, and not because they were mended: 8600004891, and 9400003517 of `tight-three`. They have no script.
 
 | Seed | Fails with | Outcome |
 |---|---|---|
@@ -48,7 +48,7 @@ Three open ones repeat only up to fb07d6dc, since later changes have shifted the
 | 771057, `stocked`, at f4c9187e | An inventory is never up to date | [Fixed](inventory-pause-outlasts-a-full-disk.md). |
 | 9130000013, `mishap-three`, at f4c9187e | A save shows ahead of an earlier one | [Fixed](lone-machine-waives-too-late.md). |
 | 9130000106, `stocked`, at f4c9187e | It hangs | The simulator. A run was killed in a commit's fsync, and the device's next run finished the rescue inside that fsync. The old run's call was then resumed, and waited for the commit below it on the same thread. `block` now remembers that its call is a rescue. |
-| 9200000913, `stocked`, at 10ed7979 | A last rescue lacks a conflict copy that the members have | **Open**, and no loss. A device that joined again brought a version back, and that carrier was waived. The original then showed, and its chore found no carrier to strike. The carrier's bytes turned up 3 s later, and an edit of the original then left it as a spare copy. The rescued machine has the carrier in its history, under a strike of its own, as the chore intends. |
+| 9200000913, `stocked`, at 10ed7979 | A last rescue lacks a conflict copy that the members have | By its trace, [fixed](a-carrier-that-was-thought-lost-stays.md). A device that joined again brought a version back, and that carrier was waived. The original then showed, and its chore found no carrier to strike. The carrier's bytes turned up 3 s later, and an edit of the original then left it as a spare copy. The rescued machine has the carrier in its history, under a strike of its own, as the chore intends. |
 | 9200001978, `stocked`, at 10ed7979 | A device is never filled | [Fixed](take-outlives-its-standby.md). |
 | 9200004107, `mishap-three`, at 67bbee38 | A machine still believes a mark | [Fixed](last-fetch-of-a-rescue-stays-due.md). |
 | 9200008992 and 9200008466, `mishap-three`; 9200008943, `stocked`, at 152a967a | A kept file does not open; a long hold of the lock; a small file is not kept | Fixed: [the first](inventory-stops-fetching-too-soon.md), [the second](unreadable-history-is-deposited-without-end.md), [the third](inventory-gives-up-on-chunks-that-go-twice.md). |

@@ -106,6 +106,12 @@ func (p *process) checkIncomplete(id circle.DeviceID) {
 		}
 		return here.inEffect.Has(d), w.lacks(causal.SetOf(d), all).empty()
 	})
+	if why == "" && len(whole) == 0 { // A waiver does not end a parcel, whose difference would serve if its base turned up.
+		why, _ = whyIncomplete(carried.Intersect(w.watch.twin.waived()), func(d causal.Dot) (taken, whole bool) {
+			c := w.watch.twin[d].content
+			return !c.Stored() || !p.lacks(c), w.checkContent(slices.Concat(all.chunks, all.deposited), c) == nil
+		})
+	}
 	if why == "" && len(whole) == 0 {
 		why = whyUnfit(p.cacheSize, w.watch.twin.within(left.Union(contents).Minus(here.current)), func(h twinHeader) bool { return p.lacks(h.content) || p.dropped.Has(h.Dot) })
 	}

@@ -174,8 +174,8 @@ func (t *Tree) exchange(v *Version, victims []removed) {
 	var order []object
 	leaving := map[object][]removed{}
 	if v != nil {
-		t.enter(v)
 		t.noteReturn(v)
+		t.enter(v)
 		t.noteSuccessor(v)
 		order, leaving[v.object()] = append(order, v.object()), nil
 	}
@@ -215,8 +215,8 @@ func (t *records) enter(v *Version) {
 	if v.Kind.hasBody() && v.Role == Edit {
 		t.Files.Add(v.Dot)
 	}
-	if o := v.carried(); o != nil {
-		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
+	if v.carried() != nil {
+		t.rows.Put(carrierKey(v), nothing)
 	}
 	t.Update(v)
 }
@@ -326,7 +326,7 @@ func (t *Tree) retire(v *Version, at Link, by Removal, next *Version) {
 		return
 	}
 	if o != nil {
-		t.rows.Put(carrierPrefix(o.Place)+dotKey(v.Dot), nothing)
+		t.rows.Put(carrierKey(v), nothing)
 	}
 	t.Past.Add(v.Dot)
 	if top := t.dirs[v.Parent]; top != nil && v.IsNote() {

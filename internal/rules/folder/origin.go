@@ -174,6 +174,8 @@ func carrierPrefix(c Cut) string {
 	return string(binary.BigEndian.AppendUint32(append([]byte{carrierRows}, c.Line[:]...), c.N))
 }
 
+func carrierKey(v *Version) string { return carrierPrefix(v.carried().Place) + dotKey(v.Dot) }
+
 // maxCarriers is more than honest devices write of one place.
 const maxCarriers = 64
 

@@ -19,7 +19,10 @@ var ErrUnitBusy = errors.New("a program is at work in the unit")
 // Pausing has p call pause now and then, during which the Tree may change.
 func (p *Plan) Pausing(pause func()) { p.pacer = pause }
 
-func (p *Plan) canHave(v *Version) bool { return p.unreachable(heads{v}) == "" }
+// canHave reports whether a copy of v would have its bytes. A move or a touch names its file's bytes too.
+func (p *Plan) canHave(v *Version) bool {
+	return p.reach == nil || !v.Content.Stored() || p.bestReach(v) == InReach
+}
 
 // DoWithout gives the name of a lost file, which is in no unit, the last bytes that it had and that can be had. With none, it deletes the file.
 func (p *Plan) DoWithout(lost *Version) error {

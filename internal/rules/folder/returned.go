@@ -54,15 +54,30 @@ func (t *Tree) noteOutlived(v *Version) {
 	}
 }
 
-// noteReturn is called with each version that takes effect.
+// noteReturn is called with each version that takes effect. A carrier may be waiting again when its original
+// comes, for bytes that were thought lost. So its row names the original, whose chore is due when it shows once more.
 func (t *Tree) noteReturn(v *Version) {
-	if o := v.carried(); o == nil {
-		if latest, ok := t.returns[v.Author]; ok && v.Time <= latest && t.carriers(ownPlace(v.ID)) != nil {
-			t.chores.Add(v.Dot)
-		}
-	} else if latest, ok := t.returns[o.Author]; (!ok || o.Time > latest) && o.Place == ownPlace(o.ID) {
+	o := v.carried()
+	if o == nil {
+		t.noteOriginal(v)
+		return
+	}
+	if original := t.rows.Get(carrierKey(v)); len(original) == dotKeySize {
+		t.chores.Add(lastDot(string(original)))
+	}
+	if latest, ok := t.returns[o.Author]; (!ok || o.Time > latest) && o.Place == ownPlace(o.ID) {
 		t.returns[o.Author] = o.Time
 		t.rows.Put(key(returnRows, o.Author[:]), binary.AppendVarint(nil, o.Time))
+	}
+}
+
+func (t *Tree) noteOriginal(v *Version) {
+	if latest, ok := t.returns[v.Author]; !ok || v.Time > latest {
+		return
+	}
+	for _, c := range t.carriers(ownPlace(v.ID)) {
+		t.chores.Add(v.Dot)
+		t.rows.Put(carrierKey(c), []byte(dotKey(v.Dot)))
 	}
 }
 

@@ -77,3 +77,20 @@ func TestCarrierGoesWhenOnlyItsOriginalsSuccessorComes(t *testing.T) {
 		})
 	}
 }
+
+func TestCarrierGoesThoughItWasThoughtLostWhenItsOriginalCame(t *testing.T) {
+	away, d := pair(t)
+	away.put("f", "0")
+	s := away.Strays()[0]
+	d.do(func(p *Plan) error { return p.Beside(s, func(*Version) bool { return true }) })
+	carrier := d.log[0].Dot
+	d.Recede(d.Get(carrier))
+	d.pull(away)
+	d.tidy()
+	d.Show(d.Get(carrier))
+	d.tidy()
+	away.put("f", "1")
+	d.pull(away)
+	d.tidy()
+	d.want("f=1")
+}
