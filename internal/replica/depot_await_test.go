@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/rules/circle"
 )
 
@@ -133,4 +134,37 @@ func TestOnlyABacklogWaitsForAMemberThatAHubLists(t *testing.T) {
 			n[0].wantLevel(last, Deposited, true)
 		})
 	}
+}
+
+func TestRecoveryNeedsNoEarlierVersionThatAnotherMemberHasRecovered(t *testing.T) {
+	w, n := newTown(t, "laptop", "desktop", "server")
+	laptop, desktop, server, data := n[0], n[1], n[2], random(5000)
+	var last *Receipt
+	w.visit(laptop, func() { laptop.put("file", random(8<<20)) }, func() { last = laptop.put("file", data) })
+	w.remove(desktop, laptop)
+	if err := server.Merge(desktop.Log().Since(nil)); err != nil {
+		t.Fatal(err)
+	}
+	l := w.dial(server)
+	w.run(time.Second)
+	overtaken := false
+	w.others = append(w.others, func() bool {
+		if overtaken || !server.book.Content.Has(last.Versions[0].Dot) {
+			return false
+		}
+		overtaken, l.frozen[lane.Bulk] = true, true
+		w.visit(desktop, func() {
+			if err := desktop.recover(laptop); err != nil {
+				t.Error(err)
+			}
+		})
+		w.run(10 * time.Second)
+		w.wantParcels(0)
+		l.frozen[lane.Bulk] = false
+		return true
+	})
+	if err := server.recover(laptop); err != nil {
+		t.Error(err)
+	}
+	server.wantFile("file", data)
 }

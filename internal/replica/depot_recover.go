@@ -231,7 +231,9 @@ func (x *recovery) verdict() error {
 	hopeless, unheld := r.hopeless()
 	waiting := x.taken.Intersect(hopeless)
 	awaited := unheld.Intersect(r.archive.firm.Ahead(waiting))
-	if err := naming(ErrLeftIncomplete, tree, x.unshown.Union(waiting).Union(awaited)); err != nil && x.copiedTo != "" {
+	nowhere, _ := r.book.Count(x.unshown)
+	unshown := x.unshown.Minus(tree.Past.Minus(nowhere)) // The depot drops the history that another member has recovered.
+	if err := naming(ErrLeftIncomplete, tree, unshown.Union(waiting).Union(awaited)); err != nil && x.copiedTo != "" {
 		return fmt.Errorf("%w. Those that are whole, and only wait for another, have been copied to %q", err, text.Safe(x.copiedTo))
 	} else if err != nil || x.stalled {
 		return x.namingOthers(cmp.Or(err, ErrLeftIncomplete))
