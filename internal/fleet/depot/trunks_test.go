@@ -227,3 +227,22 @@ func TestAHubThatIsCalledWhileItRefillsFetchesEachByteOnce(t *testing.T) {
 		w.holds(emptied, saves...)
 	})
 }
+
+func TestChunksThatSeveralParcelsListAreFetchedOnce(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		chunks := parceltest.Chunks(large, chunkSize)
+		c := must.Get(w.dial(w.Hubs[0], w.a, true))
+		var saves []parceltest.Save
+		for i := range 3 {
+			saves = append(saves, parceltest.Save{Sealed: c.Save(chunks...), Content: chunks})
+			w.Check(c.Deposit(saves[i]))
+		}
+		emptied := w.Hubs[1]
+		w.restart(emptied, emptied.Empty)
+		if got, want := w.metric("depot_received_bytes_total", emptied), large*chunkSize; got > want*5/4 {
+			t.Errorf("it has fetched %d bytes to hold %d", got, want)
+		}
+		w.Hubs[0].Stop()
+		w.holds(emptied, saves...)
+	})
+}

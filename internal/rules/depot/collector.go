@@ -296,9 +296,11 @@ func (c *Collector) arrive(b *Book, a *arrival, order []content.ChunkID) {
 		c.wanters = map[content.ChunkID]*parcel.Entry{}
 	}
 	for _, id := range lacking {
-		c.wanters[id] = cmp.Or(c.wanters[id], &listed)
+		if c.wanters[id] == nil { // An inventory lists much the same chunks as the parcels that brought them.
+			c.wanters[id], c.lacking = &listed, append(c.lacking, id)
+		}
 	}
-	c.arrived, c.lacking = append(c.arrived, a), append(c.lacking, lacking...)
+	c.arrived = append(c.arrived, a)
 	for _, id := range b.missingBases(a) {
 		switch {
 		case c.round[id]:
