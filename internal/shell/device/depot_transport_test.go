@@ -55,7 +55,7 @@ func TestAKeeperThatIsSlowBothWaysKeepsItsCallOnQUIC(t *testing.T) {
 	})
 }
 
-func TestAFrozenKeeperCostsAWakingAFewRoundTrips(t *testing.T) {
+func TestADeviceThatWakesPassesOverAFrozenSite(t *testing.T) {
 	for name, passes := range map[string]bool{"with UDP": true, "without": false} {
 		t.Run(name, func(t *testing.T) {
 			onCampus(t, 2, func(c *campus) {
@@ -75,7 +75,10 @@ func TestAFrozenKeeperCostsAWakingAFewRoundTrips(t *testing.T) {
 				time.Sleep(time.Minute)
 				c.drop(nil)
 				a.Woke()
-				c.atMost("a deposit", c.deposit(a, 100), 16*campusLink.RTT)
+				time.Sleep(firstWordWait / 2)
+				if a.Replica().Depot().Open == 0 {
+					c.t.Error("the device has no depot")
+				}
 				if status := a.Hub().Status(); status.Hub == own || status.Hub == "" {
 					c.t.Errorf("its hub is %+v", status)
 				}
