@@ -102,7 +102,8 @@ func (lk *Locking) revive(ctx context.Context, r *restorer, log *circle.Log, vou
 	if len(replies) == 0 {
 		return false, cmp.Or(errors.Join(failures...), ErrNoHub)
 	}
-	return true, nil
+	// Emptied hubs take it from the rescued machine only until this key is replaced.
+	return true, lk.self.ledger.add(log, draft.ID())
 }
 
 // usersWithACircle returns the folded names of those who have a member or a live standby.

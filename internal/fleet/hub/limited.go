@@ -61,6 +61,8 @@ func (d *desk) removalsIn(admin *org.Cert, held *circle.Log, u dossier.Update) (
 	for _, r := range log.Records() {
 		switch {
 		case held.Has(r.ID) || r.Cert == nil:
+		case r.Kind == circle.Join && !d.mayRevive(r.Cert):
+			return nil, circle.ErrUnvouched
 		case r.Kind == circle.Evict && order == nil && !d.receipted(r.Marshal()) && (r.Cert.Key == admin.Key || admin.Role != org.Admin):
 			removals = append(removals, wire.RemovalOf(org.Enrollee{Name: log.Enrolment().Name, Key: org.Key(r.Subject)}))
 		}

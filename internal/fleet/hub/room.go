@@ -92,7 +92,7 @@ func (r *room) hear(s *session, heads []circle.RecordID, u dossier.Update) error
 func (r *room) judge(device circle.DeviceID, records [][]byte) (*circle.Log, error) {
 	for {
 		old := r.dossier().Log
-		log, err := old.Hear(device, records)
+		log, err := old.HearAtHub(device, records, r.store.peers.mayRevive)
 		if r.mu.Lock(); r.dossier().Log == old {
 			return log, err
 		}

@@ -340,7 +340,7 @@ func (s *server) found(d *session, records [][]byte, verdict verdict) *wire.Refu
 	if refusal != nil {
 		return refusal
 	}
-	if log, _ := first.Log.Hear(d.device, records); log.Live(d.device) { // The offer is heard again, errors and all.
+	if log, _ := first.Log.HearAtHub(d.device, records, s.mayRevive); log.Live(d.device) { // The offer is heard again, errors and all.
 		d.room.found(d.device, log)
 	}
 	return nil

@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+
+	"lockbox/internal/rules/org"
 )
 
 // ErrFlood means that Hear left records out because of MaxHeard or MaxStanding.
 var ErrFlood = errors.New("too many membership records: evict the device that is signing them")
+
+// ErrUnvouched means that a standby's revival has come from someone whose word is not enough for it.
+var ErrUnvouched = errors.New("only a serving admin can vouch for a standby's revival: have the holder of the root key run `lockbox admin refill`")
 
 // Hear is Merge for records that a device offers, and takes only what that
 // device has the standing to tell:
@@ -18,8 +23,21 @@ var ErrFlood = errors.New("too many membership records: evict the device that is
 //
 // An evicted thief can still sign valid records on old parents. This keeps
 // them out of every log that knows of the eviction.
+//
+// A revival gives standing with no member's word, and only hubs know whose
+// certificate still counts. So a log that is not empty takes none this way.
 func (l *Log) Hear(peer DeviceID, records [][]byte) (*Log, error) {
-	g, err := l.union(records, (*Record).verify)
+	return l.HearAtHub(peer, records, func(*org.Cert) bool { return l.Len() == 0 })
+}
+
+// HearAtHub is Hear, but takes a revival if its admin still serves.
+func (l *Log) HearAtHub(peer DeviceID, records [][]byte, serves func(*org.Cert) bool) (*Log, error) {
+	g, err := l.union(records, func(r *Record) error {
+		if r.revives() && !serves(r.Cert) {
+			return ErrUnvouched
+		}
+		return r.verify()
+	})
 	if g == nil {
 		return l, err
 	}

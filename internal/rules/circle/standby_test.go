@@ -166,7 +166,11 @@ func TestAnAdminRevivesAStandbyOnlyOnceNoMemberIsLeft(t *testing.T) {
 	if byHelpdesk == nil || ofDevice == nil || ofStranger == nil {
 		t.Errorf("by a helpdesk: %v; of a device: %v; of a stranger: %v", byHelpdesk, ofDevice, ofStranger)
 	}
+	before := l
 	l = must.Get(Parse(must.Get(revive("S", admins["admin"])).Marshal()))
+	if heard, err := before.Hear(id("N"), withDevice(l, "N", "S", 400).Since(nil)); heard.Len() != before.Len() || !errors.Is(err, ErrUnvouched) {
+		t.Errorf("a device takes a revival from the machine that it lets in: %v", err)
+	}
 	if s, _ := l.Device(id("S")); !l.Serves(s.ID) || s.Sponsor != id("A") || len(l.Members()) > 0 {
 		t.Fatalf("the standby is %+v", s)
 	}
