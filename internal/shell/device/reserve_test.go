@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -117,6 +118,30 @@ func TestTheSameCodeFinishesAJoinWhoseNetworkFailed(t *testing.T) {
 		_, err = Unlock(n.ctx(), n.cfg, nil)
 		n.check(err)
 	}
+}
+
+func TestTheSameCodeFinishesAJoinOfWhichTheHubsHearLate(t *testing.T) {
+	onCampus(t, 1, func(c *campus) {
+		a, n := c.nodes[0], c.add()
+		setPolicy(c.helpdesk, a, org.UnlockHub)
+		time.Sleep(time.Minute)
+		a.awaitSealed()
+		code, sponsor := a.invite(), c.addrsOf(a)[0].Addr()
+		c.drop(func(from, to netip.AddrPort, _ bool) bool { return from.Addr() == sponsor && c.isHub(to) })
+		for writes := 1; len(a.Log().Members()) == 1; writes++ {
+			cfg, _ := unplugged(n.cfg, writes)
+			if _, err := Join(n.ctx(), cfg, code, "n", false); err == nil {
+				c.t.Fatal("the welcome was not lost")
+			}
+			time.Sleep(time.Second)
+		}
+		time.AfterFunc(8*time.Second, func() { c.drop(nil) })
+		if _, err := Join(n.ctx(), n.cfg, code, "n", false); err != nil || len(a.Log().Members()) != 2 {
+			c.t.Errorf("the repeat gives %v, and the members are %v", err, a.Log().Members())
+		}
+		_, err := Unlock(n.ctx(), n.cfg, nil)
+		n.check(err)
+	})
 }
 
 // onlyToHubs is a network whose other connections are plain ones.
