@@ -28,7 +28,7 @@ func (t *talk) read() (in rules.Input, err error) {
 		return in, err
 	}
 	t.account.depot.counts.bytesIn.Add(int64(len(frame)))
-	if t.bulk { // The rest are mostly idle, and keep no buffer.
+	if t.bulk || t.withKeeper() { // The rest are mostly idle, and keep no buffer.
 		t.intake.buf = frame
 	}
 	t.awaitTurn(frame)
