@@ -12,7 +12,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -47,8 +46,7 @@ type Register struct {
 // contents are the notices that count, and all that follows from them.
 type contents struct {
 	notices map[org.NoticeID]held
-	ids     []byte // sorted, end to end; nil when out of date
-	sum     org.NoticeID
+	ids     ids
 	lists   lists
 	roll    roll
 	quotas  quotas
@@ -144,7 +142,7 @@ func (r *Register) add(n *org.Notice, heard int64) (news bool) {
 	if r.notices[n.ID].Notice != nil {
 		return false
 	}
-	r.notices[n.ID], r.ids = held{n, heard}, nil
+	r.notices[n.ID], r.ids.added = held{n, heard}, append(r.ids.added, n.ID)
 	pace.Poke(r.changed)
 	if r.closings.voids(n) {
 		r.void[n.ID] = true
@@ -202,22 +200,3 @@ func Compare(a, b *org.Notice) int {
 
 // Changed wakes one receiver when a notice has been added.
 func (r *Register) Changed() <-chan struct{} { return r.changed }
-
-// Sum returns the digest of the register.
-func (r *Register) Sum() org.NoticeID {
-	_, sum := r.index()
-	return sum
-}
-
-// index returns every id, sorted and end to end, and the digest of that.
-func (r *Register) index() (ids []byte, sum org.NoticeID) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.ids == nil {
-		for _, id := range slices.SortedFunc(maps.Keys(r.notices), func(a, b org.NoticeID) int { return bytes.Compare(a[:], b[:]) }) {
-			r.ids = append(r.ids, id[:]...)
-		}
-		r.sum = org.IDOfNotice(r.ids)
-	}
-	return r.ids, r.sum
-}

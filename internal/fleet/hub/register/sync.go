@@ -9,10 +9,7 @@ import (
 	"lockbox/internal/shell/hub/wire"
 )
 
-const (
-	idSize     = len(org.NoticeID{})
-	fetchBatch = 2048
-)
+const fetchBatch = 2048
 
 // Pull enters the notices that a hub holds and r lacks. Save makes them durable.
 func (r *Register) Pull(ctx context.Context, hub *wire.Caller) error {
@@ -55,18 +52,8 @@ func (r *Register) pull(ctx context.Context, hub *wire.Caller) (lacked []org.Not
 	if len(answer.IDs)%idSize != 0 {
 		return nil, wire.ErrUnexpected
 	}
-	theirs := map[org.NoticeID]bool{}
-	var wanted []org.NoticeID
-	for id := range slices.Chunk(answer.IDs, idSize) {
-		if theirs[org.NoticeID(id)] = true; r.get(org.NoticeID(id)) == nil {
-			wanted = append(wanted, org.NoticeID(id))
-		}
-	}
-	for id := range slices.Chunk(ours, idSize) {
-		if !theirs[org.NoticeID(id)] {
-			lacked = append(lacked, org.NoticeID(id))
-		}
-	}
+	lacked, wanted := differ(ours, answer.IDs)
+	wanted = slices.DeleteFunc(wanted, func(id org.NoticeID) bool { return r.get(id) != nil })
 	var early [][]byte // those that may count once a later page has come
 	for len(wanted) > 0 {
 		page, err := wire.Call[wire.Notices](ctx, hub, &wire.FetchNotices{IDs: wanted[:min(len(wanted), fetchBatch)]})
