@@ -45,7 +45,7 @@ func (s *DepotSession) reviewLeft() {
 	if s.census == 0 || s.hasAnswered(s.census) && s.polled.Short && r.clock.Passed(s.censusAt.Add(maxShun)) {
 		s.takeCensus()
 	}
-	if !s.hasAnswered(s.census) || s.polled.Short || len(r.leftWork()) > 0 {
+	if !s.hasAnswered(s.census) || s.polled.Short || r.hasLeftWork() {
 		return
 	}
 	d.memory.MayBeLeft, d.memory.Exposed = false, nil
