@@ -215,7 +215,7 @@ func (s *circleServer) rewrapped(r *http.Request) (struct{}, error) {
 }
 
 func (s *circleServer) leave(r *http.Request) (MembershipChange, error) {
-	if err := s.mount.Flush(r.Context()); err != nil {
+	if err := cmp.Or(s.mount.Flush(r.Context()), device.Unclosed(s.mount.Unclosed())); err != nil {
 		return MembershipChange{}, err
 	}
 	s.company.gather(r.Context())

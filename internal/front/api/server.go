@@ -24,6 +24,8 @@ type Mount interface {
 	Flush(context.Context) error
 	// FlushToStop is Flush, but gives no unfinished file its name, and makes its draft durable.
 	FlushToStop(context.Context) error
+	// Unclosed is as in device.Writers.
+	Unclosed() []string
 	// RefuseWrites has programs' writes fail until resume is called.
 	RefuseWrites() (resume func())
 	// AfterRead is told that a caller has been given all of a version.
@@ -47,6 +49,7 @@ type noMount struct{}
 
 func (noMount) Flush(context.Context) error                 { return nil }
 func (noMount) FlushToStop(context.Context) error           { return nil }
+func (noMount) Unclosed() []string                          { return nil }
 func (noMount) RefuseWrites() func()                        { return func() {} }
 func (noMount) AfterRead(*files.Entry)                      {}
 func (noMount) ReadOnlyEarlier(*files.Entry) bool           { return false }

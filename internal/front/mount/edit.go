@@ -67,6 +67,7 @@ func (ch *changer) editAs(h *handle, mapped bool, change func(*content.Editor) e
 	if ch.setDirty(f, !n.unlinked); !wasDirty {
 		f.firstChange, f.cleanMTime = f.changedAt, mtime
 	}
+	f.guarded = f.guarded && !ch.folder.Ignores(f.lease)
 	f.writer, f.blind = h, f.blind || h.unread || h.reading != nil
 	ch.findModel(f)
 	f.sendAhead()

@@ -30,6 +30,14 @@ type half struct {
 	remover program
 }
 
+// halfEntry returns the last version of f's half, or nil. It is called with the table's lock.
+func (f *openFile) halfEntry() *folder.Entry {
+	if f.half == nil || f.half.dir == nil {
+		return nil
+	}
+	return &f.half.entry
+}
+
 // hasSavedHalf reports whether the folder has all of f in its half, which anyone may delete or change. It is called with the table's lock.
 func (t *table) hasSavedHalf(f *openFile) bool {
 	h := f.half
@@ -61,8 +69,10 @@ func (sv *saver) mayHaveHalf(f *openFile) bool {
 	sv.mu.Lock()
 	defer sv.mu.Unlock()
 	n := f.node
-	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private || n.parent.dir.view.Guards(n.name) {
+	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private || f.holdsBack() {
 		return false
+	} else if sv.folder.Keeps(f.halfEntry()) {
+		return true
 	}
 	at := sv.halfSpot(f, n.spot)
 	return at.parent.dir.view.WouldSync(at.name) && (n.stored.exists() || n.parent.dir.view.WouldSync(n.name))
@@ -132,42 +142,9 @@ func (sv *saver) saveHalfAs(f *openFile, ordered bool) error {
 	return nil
 }
 
-// saveOutputs saves what a thread's process has written to the files that it has open, before it deletes a file that it
-// has not made. An archiver's deletion must not reach other devices ahead of its archive. It is called with no lock.
-func (sv *saver) saveOutputs(in Call, name string) {
-	var outputs []*openFile
-	sv.mu.Lock()
-	if n := sv.childOf(in.Node, name); len(sv.held) > 0 && n != nil && n.stored.size > 0 && !n.private {
-		by := sv.seen.programs.of(in.Pid)[0]
-		for _, f := range sv.heldFiles() {
-			if by != 0 && !n.maker.is(by) && f.node != n && f.dirty && f.unitHold == nil && f.node.lastWriter.is(by) {
-				outputs = append(outputs, f)
-			}
-		}
-	}
-	sv.mu.Unlock()
-	for _, f := range outputs {
-		_ = sv.locked(f, sv.saveOutput) // The deleted file stays in history, and status counts this one.
-	}
-}
-
-func (sv *saver) saveOutput(f *openFile) error {
-	sv.mu.Lock()
-	isLog := sv.isLog(f) && !f.savedByFolding()
-	sv.mu.Unlock()
-	switch {
-	case f.closed:
-	case isLog && !f.isDatabase():
-		return sv.saveUnasked(f)
-	case sv.isUnfinished(f) && sv.keepsHalves(f):
-		return sv.saveHalfAs(f, true)
-	}
-	return nil
-}
-
 // openHalf returns f's half, with which its next version shares chunks, or nil. It is called with both locks.
 func (sv *saver) openHalf(f *openFile) *files.File {
-	if f.half == nil || f.half.dir == nil {
+	if f.halfEntry() == nil {
 		return nil
 	}
 	file, _ := sv.folder.OpenEntry(sv.ctx, &f.half.entry) // Without it, those chunks may be sent again.

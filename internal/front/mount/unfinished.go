@@ -19,7 +19,7 @@ func (t *table) isLog(f *openFile) bool {
 func (t *table) beginsEmpty(f *openFile) bool {
 	stored := f.node.stored
 	empty := !stored.exists() || stored.size == 0 && f.editor != nil
-	appends := f.writer != nil && f.writer.appends
+	appends := f.writer != nil && f.writer.appends && !f.guarded
 	return empty && !appends && f.unitHold == nil && !t.folder.Ignores(f.lease) && !f.savedByFolding()
 }
 
@@ -106,7 +106,7 @@ func (sv *saver) saveAtEnd(f *openFile) error {
 	f.mu.Lock()
 	c, isNew := &f.changes, sv.isNew(f)
 	sv.mu.Lock()
-	whole := isNew && c.onlyAppends() && !c.cutOff && f.half == nil && !f.copying && !f.node.parent.dir.view.Guards(f.node.name)
+	whole := isNew && c.onlyAppends() && !c.cutOff && f.half == nil && !f.copying && !f.guarded
 	sv.mu.Unlock()
 	f.mu.Unlock()
 	if whole {
@@ -122,6 +122,10 @@ func (sv *saver) saveToSync(f *openFile) error {
 	if !f.closed && sv.isUnfinished(f) && sv.mayHaveHalf(f) {
 		defer f.mu.Unlock()
 		return sv.saveHalf(f)
+	} else if sv.isGuarded(f) {
+		defer f.mu.Unlock()
+		sv.judgeUnfinished(f)
+		return sv.drafter.writeDraft(f)
 	}
 	f.mu.Unlock()
 	return sv.saveBetweenTransactions(f)

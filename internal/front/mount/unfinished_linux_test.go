@@ -2,8 +2,11 @@ package mount_test
 
 import (
 	"fmt"
+	"path"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"lockbox/internal/front/api"
 )
@@ -229,4 +232,110 @@ func TestARestoredDirectoryHasTheCopyOfAFileThatWasOpen(t *testing.T) {
 	a.Run("restore", "d")
 	sync(a, b)
 	b.expectOutput(eachFile, "./d/keep=keep\n./d/new?=part\n")
+}
+
+func TestAnotherProgramsFsyncKeepsTheNameThroughAKill(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ file, script, now, end string }{
+		"a new file":    {"new", `sync new`, "new", "./new=partmore\n./old=whole\n"},
+		"a rewrite":     {"old", `sync old`, "old", "./old=partmore\n"},
+		"then moved":    {"new", `sync new; mv new moved; sync .`, "moved", "./moved=partmore\n./old=whole\n"},
+		"then put over": {"new", `sync new; mv new old; sync .`, "old", "./old=partmore\n"},
+		"linked":        {"new", `ln new twin; sync twin`, "new", "./new=partmore\n./old=whole\n./twin=partmore\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			a.sh(`printf whole > old`)
+			_, write := a.writing(c.file)
+			write(c.file, "part")
+			sync(a, b)
+			a.sh(c.script)
+			write(c.now, "partmore")
+			a.sh(`sync "$1"`, c.now)
+			a.kill()
+			a.up()
+			a.awaitDrafts(0)
+			a.world.Settle(a.Node, b.Node)
+			sync(a, b)
+			a.expectOutput(eachFile, c.end)
+			b.expectOutput(eachFile, c.end)
+		})
+	}
+}
+
+func TestAnotherProgramsFsyncKeepsTheNameThroughAFailedWrite(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	for _, name := range []string{"new", "old"} {
+		a := onSmallDisk(t)
+		a.write("old", "whole")
+		p := a.python(fmt.Sprintf(`f = os.open(%q, os.O_WRONLY | os.O_CREAT | os.O_TRUNC); os.write(f, b"confirmed")`, name))
+		a.sh(`sync "$1"`, name)
+		a.fill()
+		p.exec(`import unittest; unittest.TestCase().assertRaises(OSError, os.pwrite, f, os.urandom(100000), 4)`)
+		must(t, unix.Mount("", a.Home, "", unix.MS_REMOUNT, "size=200m"))
+		p.exec(`os.close(f)`)
+		p.finish()
+		a.Run("sync", "--wait", "saved")
+		a.expect(name, "confirmed")
+	}
+}
+
+func TestEachOpenFileThatIsMovedFromAnIgnoredNameIsSynced(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo '*.part' > .lockboxignore`)
+	a.python(`
+for n in "012":
+    f = os.open("download.part", os.O_WRONLY | os.O_CREAT)
+    os.write(f, n.encode()); os.rename("download.part", n); os.write(f, b"rest"); os.close(f)`).finish()
+	sync(a, b)
+	b.expectFiles(".", "*.part\n", "0rest", "1rest", "2rest")
+}
+
+func TestNoLaterRuleTakesAnOpenFileWhoseCopyHasLeft(t *testing.T) {
+	t.Parallel()
+	const rule = `printf 'talk*\nprivate/\n' > .lockboxignore`
+	for name, c := range map[string]struct {
+		change func(a, b *device)
+		now    string
+	}{
+		"a rule":    {func(a, b *device) { b.sh(rule); sync(b, a) }, "d/talk"},
+		"a move":    {func(a, _ *device) { a.sh(rule + `; mkdir private; mv d private`) }, "private/d/talk"},
+		"meanwhile": {nil, "d/talk"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			a.sh(`mkdir d`)
+			p, write := a.writing("d/talk")
+			write("d/talk", "part")
+			sync(a, b)
+			if c.change == nil {
+				apart(a, b, func() { write(c.now, "partmore"); p.finish() }, func() { b.sh(rule) })
+			} else {
+				c.change(a, b)
+				write(c.now, "partmore")
+				b.awaitUnfinished(c.now, "partmore")
+				p.finish()
+				sync(a, b)
+			}
+			b.expectFiles(path.Dir(c.now), "partmore")
+			b.expect(c.now, "partmore")
+		})
+	}
+}
+
+func TestAnIndexNeverOvertakesANewFileThatStaysOpen(t *testing.T) {
+	t.Parallel()
+	for index, wait := range map[string]bool{"mail.idx": false, "index": true} {
+		t.Run(index, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			p := a.python(`f = os.open("mail", os.O_WRONLY | os.O_CREAT); os.write(f, b"one")`)
+			if wait {
+				sync(a, b)
+			}
+			p.exec(fmt.Sprintf(`os.write(f, b"two"); open(%q, "w").write("2")`, index))
+			a.world.Eventually("the index arrives", func() error { return errIf(b.Try(nil, "cat", index).Stdout != "2", "it has not") })
+			b.expectOutput(`cat mail\ *`, "onetwo")
+		})
+	}
 }

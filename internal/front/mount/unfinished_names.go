@@ -19,7 +19,7 @@ func (sv *saver) staysUnfinished(f *openFile, by life, vouches bool) bool {
 }
 
 // moveUnfinished renames a new file that is still being written, and reports whether it has. The folder hears nothing
-// of that. A writer that puts its own file in another's place has finished it.
+// of that. A file that is put in another's place by its writer, or after an fsync, is finished.
 func (nm *namer) moveUnfinished(in RenameCall, from, to string) (moved bool) {
 	n, f := nm.lockUnfinished(func() *node { return nm.childOf(in.Node, from) })
 	if f == nil {
@@ -35,9 +35,10 @@ func (nm *namer) moveUnfinished(in RenameCall, from, to string) (moved bool) {
 		free := target == nil && old.Kind == folder.Stub
 		over := target != nil && target.kind == folder.File && !target.held() && target.linked == nil && !target.private && !in.NoReplace && n.links == 1
 		replaces := over || nm.seen.justVacated(at.slot(), nm.now())
-		if err != nil || !free && !over || replaces && f.isWrittenBy(by) {
+		if err != nil || !free && !over || replaces && f.isWrittenBy(by) || f.changes.fsynced && (replaces || f.guarded) {
 			return err
 		}
+		f.guarded = false
 		n.prefer(spot{parent, from})
 		nm.saver.moveHalf(f, at)
 		parent.dir.view.Moved(from, at.parent.dir.id, to)
@@ -96,7 +97,7 @@ func (nm *namer) linkUnfinished(in LinkCall, name string, out *Entry) (linked bo
 	defer f.mu.Unlock()
 	_ = nm.changeIn(in.Call, name, func(parent *node) error { // The plain link meets any failure.
 		at, by := spot{parent, name}, nm.seen.programs.of(in.Pid)[0]
-		if !n.attached() || n.stored.exists() || f.isWrittenBy(by) || n.links >= folder.MaxLinks || !nm.takesUnfinished(in.Call, at) {
+		if !n.attached() || n.stored.exists() || f.isWrittenBy(by) || f.changes.fsynced || n.links >= folder.MaxLinks || !nm.takesUnfinished(in.Call, at) {
 			return nil
 		}
 		target, old, err := nm.refresh(parent, name)
@@ -128,7 +129,7 @@ func (sv *saver) saveLinks(n *node, e *folder.Entry, by program) *folder.Entry {
 	return e
 }
 
-// lockUnfinished returns the node that find gives, and takes its file's lock, if that is new, written and unfinished.
+// lockUnfinished returns the node that find gives, and takes its file's lock, if that is new, written, unfinished and not ignored.
 func (nm *namer) lockUnfinished(find func() *node) (*node, *openFile) {
 	nm.mu.Lock()
 	n := find()
@@ -139,7 +140,7 @@ func (nm *namer) lockUnfinished(find func() *node) (*node, *openFile) {
 	f := n.file
 	nm.mu.Unlock()
 	f.mu.Lock()
-	if f.closed || f.editor == nil || !nm.saver.isUnfinished(f) {
+	if f.closed || f.editor == nil || nm.folder.Ignores(f.lease) || !nm.saver.isUnfinished(f) {
 		f.mu.Unlock()
 		return nil, nil
 	}

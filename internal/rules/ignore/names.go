@@ -42,7 +42,11 @@ var (
 		`(.+?)(?:\.\d+)*\.tmp[-._0-9a-f]*|(.+)\.(?:sw[a-eg-px]|kate-swp|save|bak|old|orig|new|part))$`)
 	staged  = regexp.MustCompile(`^\.(.+)\.[[:alnum:]]{6}$`)
 	rotated = regexp.MustCompile(`^\.\d+$`)
+	swap    = regexp.MustCompile(`^(\..+)?\.sw[a-px]$`)
 )
+
+// IsSwap reports whether a name is that of vim's swap file, which is never renamed to another file.
+func IsSwap(name string) bool { return swap.MatchString(name) }
 
 // IsBackup reports whether a rename is a program's way to make room for a file's next
 // version: notes~, notes.bak, app.log.1, or any name that ends as vim's and Word's do.

@@ -71,6 +71,9 @@ type copying struct {
 	certain bool
 	// due says that its files need not wait, though it is not over.
 	due bool
+	// renaming says that a guarded file has only just been closed, and has until renameBy to be renamed.
+	renaming bool
+	renameBy time.Time
 	// workedAt is when it last gained an entry or workBytes, and aliveAt when a program was last running.
 	workedAt, aliveAt time.Time
 	// filledAt is when a program that makes files was last running.
@@ -272,7 +275,7 @@ func (t *Tracker) Unfinished() bool { return t.find((*copying).unfinished) != ni
 // Insists reports whether a busy batch must wait even if its user asks for a sync.
 func (t *Tracker) Insists(batch withhold.Batch) bool {
 	c := t.with(batch)
-	return c != nil && c.unfinished() || t.IsSave(batch)
+	return c != nil && (c.unfinished() || c.renaming) || t.IsSave(batch)
 }
 
 // Brief reports whether a batch will be due within a second, unless its copy goes on.
@@ -291,6 +294,17 @@ func (t *Tracker) Idle() bool { return len(t.copies)+len(t.saves) == 0 }
 func (t *Tracker) Confirm(batch withhold.Batch) {
 	if c := t.with(batch); c != nil {
 		c.certain, c.due = true, false
+	}
+}
+
+// AwaitRename gives a copy's program time to rename a guarded file that it has just closed. If that has been open
+// for long, a sync may be waiting for the close, and must not get in between.
+func (t *Tracker) AwaitRename(batch withhold.Batch, began, now time.Time) {
+	if c := t.with(batch); c != nil {
+		c.workedAt, c.due = now, false
+		if now.Sub(began) >= LoneTime {
+			c.renameBy, c.renaming = now.Add(LoneTime), true
+		}
 	}
 }
 
@@ -316,7 +330,8 @@ func (t *Tracker) Review(now time.Time) {
 				c.filledAt = now
 			}
 		}
-		if c.unfinished() {
+		c.renaming = now.Before(c.renameBy)
+		if c.unfinished() || c.renaming && !ended {
 			c.due = false
 			return false
 		}

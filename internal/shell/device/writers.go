@@ -1,11 +1,14 @@
 package device
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
+	"lockbox/internal/base/text"
 	"lockbox/internal/replica"
 )
 
@@ -15,6 +18,16 @@ type Writers interface {
 	RefuseWrites() (resume func())
 	// Flush saves those so far.
 	Flush(context.Context) error
+	// Unclosed returns the paths of the files that Flush keeps on this disk, since they may yet become ignored ones.
+	Unclosed() []string
+}
+
+// Unclosed returns the error for some paths from Writers.Unclosed, or nil if there are none.
+func Unclosed(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a program is still writing %s on the mount, which it may yet rename to an ignored one: let it finish, or stop it", text.Files(len(paths), paths))
 }
 
 // SetWriters names those that Leave must stop.
@@ -71,7 +84,7 @@ func (s *writeStop) begin(ctx context.Context) error {
 		s.accept()
 		defer func() { s.accept = s.o.d.replica.RefuseChanges() }()
 	}
-	return (*w).Flush(ctx)
+	return cmp.Or(Unclosed((*w).Unclosed()), (*w).Flush(ctx))
 }
 
 // end lets programs write again, unless the device has left.

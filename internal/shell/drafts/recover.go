@@ -410,7 +410,11 @@ func (d *leftover) save(ctx context.Context) error {
 }
 
 func (d *leftover) commit(ctx context.Context, r *Recovered) error {
-	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease}
+	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease, Ignored: r.Ignored}
+	half, hasHalf := d.halfOf(ctx, r.at)
+	if hasHalf && !r.beside {
+		opts.Half = &half.now
+	}
 	if r.beside {
 		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) && !r.overHalf { // An earlier start has saved it.
 			return d.folder.Sync(context.WithoutCancel(ctx), replica.Saved, 0)
@@ -426,6 +430,9 @@ func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 	res, err := r.at.dir.CommitSomewhere(ctx, r.at.name, r.Content, r.key, opts)
 	if err == nil {
 		_, err = d.folder.Wait(context.WithoutCancel(ctx), res, replica.Saved, 0)
+	}
+	if err == nil && opts.Half != nil && !res.Entry.Ignored {
+		d.dropHalf(ctx, r.at)
 	}
 	return err
 }

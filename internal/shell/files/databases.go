@@ -251,7 +251,7 @@ func (f *Folder) saveFolded(ctx context.Context, log *storedLog, to Match, upgra
 	}
 	// A carrier can be cut, which must not take with it a database that is newer than the log.
 	carries := upgrade && !log.Ignored && !db.Ignored && (to.replaces.Version == nil || to.replaces.MTime <= log.MTime)
-	return f.commit(ctx, to.Path, w.Base, lease, w, func(_ *layer, p *folder.Plan, w folder.Write) error {
+	return f.commit(ctx, to.Path, f.intent(w.Base), lease, w, func(_ *layer, p *folder.Plan, w folder.Write) error {
 		if carries {
 			return p.PutFolded(to.Path, w, log.Version)
 		}

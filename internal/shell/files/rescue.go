@@ -36,7 +36,7 @@ func (f *Folder) CommitSomewhere(ctx context.Context, name string, ref content.R
 	if err != nil {
 		return Result{}, err
 	}
-	stays := place.Side == ignored.Private || opts.From != nil && f.Ignores(opts.From)
+	stays := place.Side == ignored.Private || opts.Ignored || opts.From != nil && f.Ignores(opts.From)
 	opts.Base, opts.Follow = &Entry{}, folder.FileID{}
 	return f.In(folder.DirID{}).Commit(ctx, MarkedName(path.Base(name), "rescued", f.shared.r.Now(), stays), ref, key, opts)
 }

@@ -16,10 +16,10 @@ func (f *Folder) Accompanied(name string, copyDir folder.DirID, copyName string)
 	f.ignored.Accompanied(f.shared.dir, name, copyDir, copyName)
 }
 
+// Keeps is ignored.Store.Keeps.
+func (f *Folder) Keeps(e *Entry) bool { return f.ignored.Keeps(e) }
+
 // Moved is ignored.Store.Moved.
 func (f *Folder) Moved(name string, toDir folder.DirID, toName string) {
 	f.ignored.Moved(f.shared.dir, name, toDir, toName)
 }
-
-// Guards is ignored.Store.Guards.
-func (f *Folder) Guards(name string) bool { return f.ignored.Guards(f.shared.dir, name) }

@@ -36,6 +36,10 @@ type PutOptions struct {
 	From *replica.Lease
 	// Model is an open file that the editor of that content was told it may resemble.
 	Model *File
+	// Half, for Commit, is a copy of what a new file had while it was open. If that has left the device, no rule takes the file.
+	Half *Entry
+	// Ignored has Commit make a new file an ignored one, whatever the rules say.
+	Ignored bool
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
@@ -109,7 +113,7 @@ func (f *Folder) save(ctx context.Context, path string, opts PutOptions, encode 
 			return Result{}, err
 		}
 		opts.Review.show(lease, ref)
-		res, err := f.commit(ctx, path, cmp.Or(opts.Base, &old), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+		res, err := f.commit(ctx, path, f.intent(cmp.Or(opts.Base, &old)), lease, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			return l.put(p, path, w, &old, opts.Choose)
 		})
 		if err == nil {
@@ -172,7 +176,8 @@ func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key c
 		from := cmp.Or(opts.From, f.shared.lease())
 		defer from.EndAhead(ref)()
 		cut := opts.Model.sharesWith(from, ref)
-		return f.commit(ctx, path, opts.Base, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
+		to := ignored.Intent{Base: opts.Base, Half: opts.Half, Begun: ignored.Side(opts.Ignored)}
+		return f.commit(ctx, path, to, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			err := p.PutThrough(path, w)
 			if err == nil && cut && p.Subject >= 0 && l.r == from.Replica() {
 				p.Drafts[p.Subject].CutFrom = opts.Model.Version.Ref()
@@ -188,9 +193,10 @@ func (f *File) sharesWith(lease *replica.Lease, ref content.Ref) bool {
 }
 
 // commit has plan write w, whose content from holds, on the layer that takes it.
-func (f *Folder) commit(ctx context.Context, path string, base *Entry, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
-	to := f.intent(base)
-	to.Begun = ignored.Side(f.Ignores(from))
+func (f *Folder) commit(ctx context.Context, path string, to ignored.Intent, from *replica.Lease, w folder.Write, plan func(*layer, *folder.Plan, folder.Write) error) (Result, error) {
+	if f.Ignores(from) {
+		to.Begun = ignored.Private
+	}
 	return f.writeAt(path, to, func(l *layer) (Result, error) {
 		release, err := l.takeIn(from, &w)
 		defer release()

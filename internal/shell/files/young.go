@@ -11,8 +11,10 @@ import (
 	"lockbox/internal/shell/ignored"
 )
 
-// Announce says that a program is about to make an entry in the folder's directory.
-func (f *Folder) Announce(m ignored.Making) { f.ignored.Announce(f.shared.dir, m) }
+// Announce is ignored.Store.Announce, for the folder's directory.
+func (f *Folder) Announce(m ignored.Making) (guarded bool) {
+	return f.ignored.Announce(f.shared.dir, m)
+}
 
 // Unmade is ignored.Store.Unmade.
 func (f *Folder) Unmade(name string, isDir bool) { f.ignored.Unmade(f.shared.dir, name, isDir) }

@@ -2,6 +2,7 @@ package ignored
 
 import (
 	"path"
+	"slices"
 
 	"lockbox/internal/rules/folder"
 	"lockbox/internal/rules/ignore"
@@ -52,26 +53,32 @@ const (
 	Ignored
 )
 
-// Announce is called before a program makes an entry in a directory.
-func (s *Store) Announce(dir folder.DirID, m Making) {
+// Announce is called before a program makes an entry in a directory. guarded says that the file may be the next version
+// of an ignored one, so that nothing of it may leave until its program has closed it or given it another name.
+func (s *Store) Announce(dir folder.DirID, m Making) (guarded bool) {
 	if s.start == nil {
-		return
+		return false
 	}
 	b := begun{state: m.State, Entry: young.Entry{Place: order.Place{Dir: dir, Name: m.Name}, By: m.By, IsDir: m.IsDir}}
 	filled, copying := s.minder.fills(dir, m.By)
 	b.Anew, b.ByCopier = m.Anew, m.EndsWithCopy
-	if !filled {
-		ruled := !m.IsDir && m.Name != ignore.FileName && !ignore.IsLitter(m.Name) && s.Ruled()
-		beside := ruled && s.hasIgnoredFile(dir)
-		mayReplace := beside || ruled && m.Anew
-		b.Guarded = beside || m.Private
+	ruled := !m.IsDir && m.Name != ignore.FileName && !ignore.IsLitter(m.Name) && !ignore.IsSwap(m.Name) && s.Ruled()
+	mayGuard := ruled && m.Anew && !m.Unpacks
+	beside := (mayGuard || ruled && !filled) && s.hasIgnoredFile(dir)
+	mayGuard = mayGuard && (beside || m.Private)
+	if mayGuard || !filled {
 		_ = s.sides.shared.View(func(t *folder.Tree) { // The write reports a failure.
 			at, _, _ := t.DirPath(dir)
-			if _, inside := unit.Enclosing(at + "/"); inside { // No rules come there, and others' changes rest on it.
+			_, inside := unit.Enclosing(at + "/")
+			_, inUnit := t.At(dir).Use(m.Name)
+			needed := inUnit && unit.MayNeed(m.Name, false)
+			guarded = mayGuard && !inside && !needed
+			if filled {
+				return
+			} else if inside { // No rules come there, and others' changes rest on it.
 				b.state = nil
 			}
-			_, inUnit := t.At(dir).Use(m.Name)
-			b.MayBeTemporary = mayReplace && (!inUnit || !unit.MayNeed(m.Name, false))
+			b.MayBeTemporary = (beside || ruled && m.Anew) && !needed
 			b.InEmpty = dir != folder.DirID{} && isEmpty(t, dir)
 		})
 	}
@@ -98,7 +105,9 @@ func (s *Store) Announce(dir folder.DirID, m Making) {
 	} else if mayNameIgnored {
 		n = suspect
 	}
+	b.guarded = guarded && b.state != nil && !b.Copied
 	s.minder.begin(b, n)
+	return b.guarded
 }
 
 // hasTrashNotes reports whether a directory is where a desktop notes a file's path, just before it moves that to the trash.
@@ -110,10 +119,14 @@ func (s *Store) hasTrashNotes(dir folder.DirID) (has bool) {
 	return has
 }
 
-// hasIgnoredFile reports whether there is one in a shared directory.
+// hasIgnoredFile reports whether there is one in a shared directory. A little litter does not count.
 func (s *Store) hasIgnoredFile(dir folder.DirID) (has bool) {
+	const muchLitter = 16
 	if mirror, ok := s.mirrors.other(dir, Shared); ok && s.Private() != nil {
-		_ = s.Private().View(func(t *folder.Tree) { has = len(t.At(mirror).FileNames("", 1)) > 0 }) // The write reports a failure.
+		_ = s.Private().View(func(t *folder.Tree) { // The write reports a failure.
+			names := t.At(mirror).FileNames("", muchLitter)
+			has = len(names) == muchLitter || len(slices.DeleteFunc(names, ignore.IsLitter)) > 0
+		})
 	}
 	return has
 }

@@ -64,6 +64,8 @@ type begun struct {
 	batch withhold.Batch
 	// temporary says that it waits only to be renamed.
 	temporary bool
+	// guarded is Announce's answer. The tracker hears of it only once the file has a version, so nothing else waits for a lock file.
+	guarded bool
 }
 
 // A note is what is known of the file at a name, besides what the rules say.
@@ -93,7 +95,7 @@ func (m *minder) begin(b begun, n note) {
 		m.track(&b)
 	}
 	if len(m.begun) >= keptNames { // A save that has replaced another device's file leaves its entry here.
-		maps.DeleteFunc(m.begun, func(_ slot, old begun) bool { return !m.copies.Goes(old.batch) })
+		maps.DeleteFunc(m.begun, func(_ slot, old begun) bool { return !m.copies.Goes(old.batch) && !old.guarded })
 	}
 	at := slot{b.Dir, b.Name}
 	m.begun[at] = b
@@ -141,10 +143,14 @@ func (m *minder) Sort(by order.Program, made *folder.Meta) (withhold.Batch, bool
 		b.Copied = true
 		m.copies.Confirm(b.batch)
 	}
-	if b.temporary && b.Copied || !m.copies.Goes(b.batch) {
+	b.Guarded = b.guarded
+	if b.temporary && (b.Copied || b.Guarded) || !m.copies.Goes(b.batch) {
 		m.vacate(at)
 		b.InEmpty = b.batch != 0 && !b.temporary // It has been open for longer than a rest.
 		m.track(&b)
+	}
+	if b.Guarded {
+		m.copies.AwaitRename(b.batch, b.at, m.now())
 	}
 	if made.Kind == folder.Dir {
 		m.copies.MadeDir(b.batch, made.Dir)

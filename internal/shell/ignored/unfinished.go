@@ -14,10 +14,14 @@ func (s *Store) Accompanied(dir folder.DirID, name string, copyDir folder.DirID,
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if b, ok := m.begun[slot{dir, name}]; ok {
+		b.guarded = false
 		m.begun[to] = b
 		m.notes.put(to, suspect)
 	}
 }
+
+// Keeps reports whether an entry is synced, and no rule can take it any more.
+func (s *Store) Keeps(e *Entry) bool { return s.sides.keeps(e) }
 
 // Moved is called when such a file or copy has been renamed, to a name that is synced.
 func (s *Store) Moved(dir folder.DirID, name string, toDir folder.DirID, toName string) {
@@ -28,19 +32,10 @@ func (s *Store) Moved(dir folder.DirID, name string, toDir folder.DirID, toName 
 	delete(m.begun, from)
 	m.vacate(from)
 	if ok && !b.temporary {
-		b.Place = order.Place{Dir: toDir, Name: toName}
+		b.Place, b.guarded = order.Place{Dir: toDir, Name: toName}, false
 		m.begun[to] = b
 	}
 	if m.notes.get(from) == suspect {
 		m.notes.put(to, suspect)
 	}
-}
-
-// Guards reports whether a new file waits for its program to close it, since it may become an ignored one.
-func (s *Store) Guards(dir folder.DirID, name string) bool {
-	m := s.minder
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	b := m.begun[slot{dir, name}]
-	return b.temporary && b.Anew && b.Guarded && m.copies.Goes(b.batch)
 }
