@@ -24,7 +24,8 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 | Another program renames it | Only the mount's node moves, and the half. Over a file, it becomes a rewrite of that. |
 | Another program links it | The node gets the name, and the folder gets the link with the first version. Refusing would break `cp -al`. |
 | Its own program renames it over a file, or links it | It is saved. That is an atomic save whose close comes last. |
-| Another program calls `fsync` | Its draft is made durable. |
+| Another program calls `fsync` | Its draft is made durable, and takes the name after a kill. |
+| Another program moves or links it into a unit | It enters the unit with its first version, unless the name is one of the unit's own. |
 | The device is lost while the whole is on its way | The half stays, since its deletion follows the whole. |
 | A kill | The draft replaces the half, which it finds by the time in its name. |
 | It waits for ignore rules | The half waits in the same batch, and counts as its working copy for rules that come late. |
@@ -42,9 +43,22 @@ After four seconds what it has is saved beside its name, as its *half*, and then
 
 **A shell's redirection.** In `(a; echo x >&2; b) > f` the shell closes a copy of its descriptor after `a` has ended. The kernel sends the same call as for the last close, so `f` is saved then, as a rewrite is.
 
+## Files that may become ignored
+
+Nothing tells a stalled `mkstemp` from a lock that is held all day. The first must not leave, and nothing may wait for the second.
+
+| Option | Verdict |
+|---|---|
+| Withhold its version until the close | What there was. Its program's later saves followed that version, and a restart released it. |
+| Take its `fsync` for its end | A dump that is fsynced as it grows would be sent. |
+| Keep it with the ignored files until the close | Not built. Every `mkstemp` save would be sealed twice, and `sync` would pass with a recording on one disk. |
+| **Give it no version** | Chosen. Its draft is already durable, and already says that it is not to be sent. |
+
+`sync` sends all else, waits for the file, and fails if it stays open. That is a nuisance for a private pid file, but to pass would be a wrong answer for a recording.
+
 ## Still open
 
-A move or link of a new open file into a unit, or between ignored and synced names, saves the part under its name. Those calls need a version, to decide its side.
+A move or link of a new open file between ignored and synced names saves the part under its name. Those calls need a version, to decide its side.
 
 ## Cost
 

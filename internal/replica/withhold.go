@@ -25,6 +25,8 @@ import (
 type Minder interface {
 	// Sort returns the batch in which a new entry waits, or zero. kept says that no rule may take it.
 	Sort(by order.Program, m *folder.Meta) (batch withhold.Batch, kept bool)
+	// Gather returns the batch in which a program's fleeting versions wait.
+	Gather(by order.Program) withhold.Batch
 	// Brief reports whether a batch is about to be released.
 	Brief(withhold.Batch) bool
 	// Rules returns a digest of the versions of the ignore rules, or nil if it is not sure of them.
@@ -137,6 +139,8 @@ func (r *Replica) chooseBatch(by order.Program, drafts []folder.Draft, at []plac
 				batch = withhold.Apart
 			}
 			c.batch, at[i].young = max(c.batch, batch), !kept
+		} else if d.Fleeting && r.knowsRules() { // Otherwise it would go on to wait for a peer.
+			c.batch = max(c.batch, w.minder.Gather(by))
 		}
 	}
 	if c.batch == 0 && len(w.Dots()) == 0 {

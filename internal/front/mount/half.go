@@ -121,12 +121,14 @@ func (sv *saver) saveHalfAs(f *openFile, ordered bool) error {
 		return nil
 	}
 	var next half
+	fleeting := ordered && f.noteForcedSave()
 	if f.half != nil {
 		next = *f.half
 	}
 	next.changedAt, next.savedAt, next.ordered = f.changedAt, time.Now(), ordered
 	if ref.Size > 0 {
 		opts := files.PutOptions{Attrs: folder.Attrs{Mode: &n.mode, MTime: &n.mtime, Xattrs: n.xattrs()}, Base: &next.entry, From: f.lease, Part: true, Unordered: !ordered}
+		opts.Fleeting = fleeting
 		if next.dir == nil {
 			at := sv.halfSpot(f, n.spot)
 			next.dir, next.at, opts.Model = at.parent.dir.view, at.slot(), cmp.Or(f.source, f.model)

@@ -40,6 +40,29 @@ func (dr *drafter) reserve(f *openFile, mapped int64) error {
 	return err
 }
 
+// reserveState makes sure that f's draft can take a change that has no bytes. It is called with no lock.
+func (dr *drafter) reserveState(f *openFile) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	dr.mu.Lock()
+	n := f.node
+	needless, room := n.unlinked || n.withheld() || f.unitHold != nil && n.isScratch(), 1024+2*len(n.path())
+	for name, value := range n.xattrs() {
+		room += len(name) + len(value) + 16
+	}
+	dr.mu.Unlock()
+	if needless || f.closed || dr.sealer == nil {
+		return nil
+	} else if c := &f.changes; c.behind || len(c.fresh) > 0 || f.draft != nil && f.draft.Damaged() {
+		if err := dr.writeDraft(f); err != nil {
+			return err
+		}
+	}
+	dr.begin(f)
+	defer dr.rest(f)
+	return f.draft.Reserve(func(name string, end int64) error { return setAside(filepath.Join(dr.home, name), end, int64(room)) })
+}
+
 // renew makes up for the room that f's draft has used or given up.
 func (dr *drafter) renew(f *openFile) {
 	_ = dr.reserve(f, f.reserved) // No call is left to fail. `status` names a file whose pages find no room.

@@ -68,6 +68,16 @@ func (sv *saver) saveOutputs(in Call, name string) {
 	}
 }
 
+// rushTime is the most that lies between the saves that a program's other changes force, if the next is to be expected.
+const rushTime = 100 * time.Millisecond
+
+// noteForcedSave notes such a save, and reports whether it closely follows the last. It is called with f's lock.
+func (f *openFile) noteForcedSave() bool {
+	last := f.forcedAt
+	f.forcedAt = time.Now()
+	return f.forcedAt.Sub(last) < rushTime
+}
+
 func (sv *saver) saveOutput(f *openFile) error {
 	sv.mu.Lock()
 	isLog := sv.isLog(f) && !f.savedByFolding()
@@ -75,6 +85,8 @@ func (sv *saver) saveOutput(f *openFile) error {
 	switch {
 	case f.closed:
 	case isLog && !f.isDatabase():
+		f.changes.fleeting = f.noteForcedSave()
+		defer func() { f.changes.fleeting = false }()
 		return sv.saveUnasked(f)
 	case sv.isUnfinished(f) && sv.keepsHalves(f):
 		return sv.saveHalfAs(f, true)

@@ -1,6 +1,10 @@
 package mount_test
 
-import "testing"
+import (
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 func TestAKillKeepsALoneChangeOfSize(t *testing.T) {
 	t.Parallel()
@@ -47,4 +51,21 @@ os.rename("d/moved", "d/renamed")`)
 	sync(a, b)
 	a.awaitOutput(`echo $(stat -c %n:%s:%a d/*) | tr -d '\n'`, "d/ignored.key:0:600 d/kept:0:600 d/renamed:0:600")
 	b.awaitOutput(`echo d/* | tr -d '\n'`, "d/kept d/renamed")
+}
+
+func TestAChangeOfSizeThatFailsChangesNothing(t *testing.T) {
+	t.Parallel()
+	need(t, "python3")
+	for _, call := range []string{`os.ftruncate, f, 3`, `os.ftruncate, f, 99`, `os.posix_fallocate, f, 0, 99`} {
+		a := onSmallDisk(t)
+		a.write("f", "old old")
+		a.Run("sync", "--wait", "saved")
+		p := a.python(`import unittest; f = os.open("f", os.O_RDWR)`)
+		a.fill()
+		p.exec(`unittest.TestCase().assertRaises(OSError, ` + call + `)`)
+		must(t, unix.Mount("", a.Home, "", unix.MS_REMOUNT, "size=200m"))
+		p.finish()
+		a.Run("sync", "--wait", "saved")
+		a.expect("f", "old old")
+	}
 }

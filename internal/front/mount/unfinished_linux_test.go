@@ -3,6 +3,7 @@ package mount_test
 import (
 	"fmt"
 	"path"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -336,6 +337,51 @@ func TestAnIndexNeverOvertakesANewFileThatStaysOpen(t *testing.T) {
 			p.exec(fmt.Sprintf(`os.write(f, b"two"); open(%q, "w").write("2")`, index))
 			a.world.Eventually("the index arrives", func() error { return errIf(b.Try(nil, "cat", index).Stdout != "2", "it has not") })
 			b.expectOutput(`cat mail\ *`, "onetwo")
+		})
+	}
+}
+
+func TestAnArchiversDeletionsDoNotEachSendItsArchive(t *testing.T) {
+	const files, size = 400, 200
+	a, b := pair(t, "python3")
+	a.python(fmt.Sprintf(`for i in range(%d): open(str(i), "wb").write(os.urandom(%d))`, files, size)).finish()
+	sync(a, b)
+	before := a.Status().BytesSent
+	// A pause, as on a busy machine, lets the next state go at once.
+	p := a.start(`exec python3 -c '
+import os, time
+f, pauses, last = os.open("archive", os.O_WRONLY | os.O_CREAT), 0, time.time()
+began = last
+for name in set(os.listdir()) - {"archive"}:
+    os.write(f, open(name, "rb").read()); os.unlink(name)
+    pauses += time.time() - last > 0.05; last = time.time()
+print(2 * pauses + int(last - began) + 2, "done", sep="\n")'`)
+	sendings, err := strconv.ParseInt(p.await("done")[0], 10, 64)
+	must(t, err)
+	p.finish()
+	sync(a, b)
+	b.expectFiles(".", a.read("archive"))
+	if sent := a.Status().BytesSent - before; sent > files*2000+sendings*4*files*size {
+		t.Errorf("%d bytes were sent for an archive of %d", sent, files*size)
+	}
+}
+
+func TestAFileThatIsBeingWrittenEntersAUnitWhenItIsClosed(t *testing.T) {
+	t.Parallel()
+	for script, end := range map[string]string{`mv new d`: "", `ln new d`: "./new=partrest\n"} {
+		t.Run(script, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			a.sh(`mkdir d; touch d/.lockboxunit`)
+			p, write := a.writing("new")
+			write("new", "part")
+			a.sh(script)
+			sync(a, b)
+			b.expectFiles("d", "")
+			b.expectFiles(".", "part")
+			write("d/new", "partrest")
+			p.finish()
+			sync(a, b)
+			b.expectOutput(eachFile, "./d/.lockboxunit=\n./d/new=partrest\n"+end)
 		})
 	}
 }

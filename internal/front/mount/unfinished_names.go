@@ -28,7 +28,7 @@ func (nm *namer) moveUnfinished(in RenameCall, from, to string) (moved bool) {
 	defer f.mu.Unlock()
 	_ = nm.changeIn(in.Call, from, func(parent *node) error { // The plain rename meets any failure.
 		at, by := spot{nm.nodes[in.NewDir], to}, nm.seen.programs.of(in.Pid)[0]
-		if (spot{parent, from}).occupant() != n || n.stored.exists() || !nm.takesUnfinished(in.Call, at) {
+		if (spot{parent, from}).occupant() != n || n.stored.exists() || !nm.takesUnfinished(in.Call, f, at) {
 			return nil
 		}
 		target, old, err := nm.refresh(at.parent, to)
@@ -77,14 +77,18 @@ func (sv *saver) followRename(f *openFile) {
 	}
 }
 
-// takesUnfinished reports whether a new file that is saved at a name would be synced like any other.
-func (t *table) takesUnfinished(in Call, at spot) bool {
+// takesUnfinished reports whether a new file that is saved at a name would be synced like any other. It enters a unit when
+// it is closed, unless that unit's state may rest on it. It is called with both locks.
+func (nm *namer) takesUnfinished(in Call, f *openFile, at spot) bool {
 	if at.parent == nil || !at.parent.permits(in, mayWrite|mayRun) || at.parent.checkLimits(at.name) != nil {
 		return false
 	}
 	view := at.parent.dir.view
-	_, inUnit := view.Use(at.name)
-	return !inUnit && view.WouldSync(at.name)
+	use, inUnit := view.Use(at.name)
+	if inUnit && (use.Owned || f.unitHold != nil || f.isWrittenBy(nm.seen.programs.of(in.Pid)[0])) {
+		return false
+	}
+	return view.WouldSync(at.name)
 }
 
 // linkUnfinished gives another name to a new file that another program is still writing, and reports whether it has.
@@ -97,7 +101,7 @@ func (nm *namer) linkUnfinished(in LinkCall, name string, out *Entry) (linked bo
 	defer f.mu.Unlock()
 	_ = nm.changeIn(in.Call, name, func(parent *node) error { // The plain link meets any failure.
 		at, by := spot{parent, name}, nm.seen.programs.of(in.Pid)[0]
-		if !n.attached() || n.stored.exists() || f.isWrittenBy(by) || f.changes.fsynced || n.links >= folder.MaxLinks || !nm.takesUnfinished(in.Call, at) {
+		if !n.attached() || n.stored.exists() || f.isWrittenBy(by) || f.changes.fsynced || n.links >= folder.MaxLinks || !nm.takesUnfinished(in.Call, f, at) {
 			return nil
 		}
 		target, old, err := nm.refresh(parent, name)

@@ -128,8 +128,8 @@ type Write struct {
 	Meaning, OldMeaning unit.Meaning
 	// Part says that its writer has not finished: see IsPart.
 	Part bool
-	// Unordered is as in Draft.
-	Unordered bool
+	// Unordered and Fleeting are as in Draft.
+	Unordered, Fleeting bool
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
 	// UnlessSame makes no version if that content and modification time, and
@@ -192,7 +192,7 @@ func (p *Plan) Put(path string, w Write) error {
 	d.SetField(inodeTag, string(w.Inode))
 	d.setMeaning(w.Meaning)
 	d.setPart(w.Part)
-	d.Unordered = w.Unordered
+	d.Unordered, d.Fleeting = w.Unordered, w.Fleeting
 	d.oldMeaning = w.OldMeaning
 	if p.written == nil {
 		p.written = map[Link]int{}

@@ -299,6 +299,8 @@ type Draft struct {
 	oldMeaning unit.Meaning
 	// Unordered is set on a change that has no place in the order of changes.
 	Unordered bool
+	// Fleeting is set on a version that is about to be replaced. It waits a moment, so that its content need not leave.
+	Fleeting bool
 	// New is for the replica, which sets it on a user's new file, link or directory.
 	New bool
 	// copiesUnit is set on a new directory that is a unit, whatever its name and markers.

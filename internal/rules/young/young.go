@@ -95,9 +95,10 @@ type progress struct {
 // A Tracker follows the copies that are under way. The zero Tracker knows of none. It is not safe
 // for concurrent use.
 type Tracker struct {
-	copies []*copying
-	saves  []*saving
-	begun  withhold.Batch
+	copies     []*copying
+	saves      []*saving
+	gatherings []gathering
+	begun      withhold.Batch
 }
 
 func (t *Tracker) find(is func(*copying) bool) *copying {
@@ -278,7 +279,7 @@ func (t *Tracker) Insists(batch withhold.Batch) bool {
 	return c != nil && (c.unfinished() || c.renaming) || t.IsSave(batch)
 }
 
-// Brief reports whether a batch will be due within a second, unless its copy goes on.
+// Brief reports whether a batch is about to be due, unless its copy goes on.
 func (t *Tracker) Brief(batch withhold.Batch) bool {
 	c := t.with(batch)
 	if s := t.savingWith(batch); s != nil {
@@ -288,7 +289,7 @@ func (t *Tracker) Brief(batch withhold.Batch) bool {
 }
 
 // Idle reports whether no copy is under way.
-func (t *Tracker) Idle() bool { return len(t.copies)+len(t.saves) == 0 }
+func (t *Tracker) Idle() bool { return len(t.copies)+len(t.saves)+len(t.gatherings) == 0 }
 
 // Confirm says that a batch's files are part of a copy.
 func (t *Tracker) Confirm(batch withhold.Batch) {
@@ -311,11 +312,12 @@ func (t *Tracker) AwaitRename(batch withhold.Batch, began, now time.Time) {
 // Busy reports whether a batch must go on waiting.
 func (t *Tracker) Busy(batch withhold.Batch) bool {
 	c := t.with(batch)
-	return c != nil && !c.due || t.IsSave(batch)
+	return c != nil && !c.due || t.IsSave(batch) || t.gathers(batch)
 }
 
 // Review forgets the copies that are over.
 func (t *Tracker) Review(now time.Time) {
+	t.gatherings = slices.DeleteFunc(t.gatherings, func(g gathering) bool { return !now.Before(g.ends) })
 	mayLinger := len(t.saves) <= mostLingering
 	t.saves = slices.DeleteFunc(t.saves, func(s *saving) bool { return s.over(now, mayLinger) })
 	t.copies = slices.DeleteFunc(t.copies, func(c *copying) bool {

@@ -25,8 +25,8 @@ type PutOptions struct {
 	Follow folder.FileID
 	// Exclusive refuses a name that is taken.
 	Exclusive bool
-	// UnlessSame, Part and Unordered are as in folder.Write.
-	UnlessSame, Part, Unordered bool
+	// UnlessSame, Part, Unordered and Fleeting are as in folder.Write.
+	UnlessSame, Part, Unordered, Fleeting bool
 	// Choose, if set, takes the place of Base.
 	Choose Chooser
 	// Review is optional, and not for Commit.
@@ -43,7 +43,7 @@ type PutOptions struct {
 }
 
 func (o *PutOptions) write(ref content.Ref, key content.Key) folder.Write {
-	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive, UnlessSame: o.UnlessSame, Part: o.Part, Unordered: o.Unordered}
+	return folder.Write{Content: ref, Key: key, Attrs: o.Attrs, Base: o.Base, Follow: o.Follow, Exclusive: o.Exclusive, UnlessSame: o.UnlessSame, Part: o.Part, Unordered: o.Unordered, Fleeting: o.Fleeting}
 }
 
 // Put saves all that r yields as path, making its parents.

@@ -75,6 +75,7 @@ func (j *Judge) Run(ctx context.Context) {
 
 // Release lets out what is due. With all, only what is known to be unfinished is waited for. What waits for rules to arrive is left to Run.
 func (j *Judge) Release(ctx context.Context, all bool) error {
+	j.store.minder.endGatherings()
 	err := j.release(ctx, all)
 	if err != nil {
 		j.store.minder.Wake()

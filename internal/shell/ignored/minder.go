@@ -166,6 +166,13 @@ func (m *minder) Sort(by order.Program, made *folder.Meta) (withhold.Batch, bool
 	return b.batch, false
 }
 
+// Gather implements replica.Minder.
+func (m *minder) Gather(by order.Program) withhold.Batch {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.copies.Gather(by, m.now())
+}
+
 // Brief implements replica.Minder.
 func (m *minder) Brief(batch withhold.Batch) bool {
 	m.mu.Lock()
@@ -303,6 +310,12 @@ func (m *minder) hurry() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.copies.Hurry()
+}
+
+func (m *minder) endGatherings() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.copies.EndGatherings()
 }
 
 func (m *minder) idle() bool {

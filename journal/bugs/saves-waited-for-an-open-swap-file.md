@@ -1,0 +1,13 @@
+# Vim's saves never left while vim was open
+
+**Found by** a model testing the fixes made since 0.4.0.
+
+**Symptom.** In a folder with any rule, `:w` reached no other device until vim ended, and `sync` failed. An fsynced lock or pid file did the same to its program. The same guard also leaked. A slow `mkstemp` file was sent if its directory was new or had only ignored files, or if its program made a second file. One that was fsynced was sent after a stop.
+
+**Cause.** [The guard](stalled-save-of-ignored-file-is-sent.md) was a state of the program's batch of withheld versions. So all that followed the file's version waited, a copy's batch had no guard, the next file reset it, and a restart forgot it.
+
+**Fix.** It is a fact about the open file, which [has no version](../unfinished-files.md#files-that-may-become-ignored) until it is closed or renamed. An empty one holds nothing up. Litter is no ignored neighbour, and vim's swap file is no temporary one.
+
+**Cost.** `sync` still fails while such a file is open and has bytes, and now names it. If the device stops meanwhile, the file is ignored even if it was fsynced, as a database server's may be. `status` names it.
+
+**Tests.** `TestNoSaveWaitsForAFileThatItsProgramKeepsOpen`, `TestASlowSaveOfAnIgnoredFileIsNotSent`, `TestASyncedTemporaryFileOutlastsAStopAndIsNotSent`.
