@@ -8,6 +8,6 @@ Found by a model testing 0.4.0.
 
 **Fix.** The bytes that a write replaces are read first, and put back if it fails.
 
-**Cost.** Each overwrite in place reads the range first. Overwriting 200 MB took the device 2.8 s of CPU, against 2.1 to 2.5 (three runs each, on a busy machine). A failed `ftruncate` or `fallocate` can [still take effect](failed-truncate-took-effect.md): putting back what it cut would mean reading all of that first.
+**Cost.** Each overwrite in place reads the range first. Overwriting 200 MB took the device 2.8 s of CPU, against 2.1 to 2.5 (three runs each, on a busy machine). `ftruncate` and `fallocate` [needed another fix](failed-truncate-took-effect.md).
 
 **Tests.** `TestAnUpdateThatFailsOnAFullDiskChangesNothing`.

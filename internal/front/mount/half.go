@@ -71,7 +71,7 @@ func (sv *saver) mayHaveHalf(f *openFile) bool {
 	n := f.node
 	if sv.folder.Ignores(f.lease) || n.stored.exists() && n.private || f.holdsBack() {
 		return false
-	} else if sv.folder.Keeps(f.halfEntry()) {
+	} else if sv.folder.Keeps(f.halfEntry()) || sv.folder.Keeps(n.stored.base()) {
 		return true
 	}
 	at := sv.halfSpot(f, n.spot)
@@ -132,6 +132,7 @@ func (sv *saver) saveHalfAs(f *openFile, ordered bool) error {
 		if next.dir == nil {
 			at := sv.halfSpot(f, n.spot)
 			next.dir, next.at, opts.Model = at.parent.dir.view, at.slot(), cmp.Or(f.source, f.model)
+			opts.Twin = n.stored.base()
 			n.parent.dir.view.Accompanied(n.name, next.at.dir, next.at.name)
 		}
 		e, err := sv.made(next.dir.By(f.program().writer()).CommitSomewhere(sv.ctx, next.at.name, ref, key, opts))

@@ -84,11 +84,16 @@ func TestASyncSendsARewriteWhoseHalfARuleWouldKeepHere(t *testing.T) {
 	a.write("f.log", "whole")
 	sync(a, b)
 	a.write(".lockboxignore", "*.log")
-	fmt.Fprint(a.start(`exec dd bs=4 of=f.log`).in, "half")
+	writer := a.start(`exec dd bs=4 status=none of=f.log`)
+	fmt.Fprint(writer.in, "half")
 	a.eventually("f.log", "half")
 	sync(a, b)
-	b.expectFiles(".", "*.log", "half")
+	b.expectFiles(".", "*.log", "whole", "half")
+	b.expect("f.log", "whole")
 	a.expectFiles(".", "*.log", "half")
+	writer.finish()
+	sync(a, b)
+	b.expectFiles(".", "*.log", "half")
 }
 
 func TestALongRewriteIsSentAsItIsWrittenUnlessItIsIgnored(t *testing.T) {

@@ -413,7 +413,7 @@ func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 	opts := files.PutOptions{Attrs: r.Attrs, Base: &r.at.now, From: r.Lease, Ignored: r.Ignored}
 	half, hasHalf := d.halfOf(ctx, r.at)
 	if hasHalf && !r.beside {
-		opts.Half = &half.now
+		opts.Twin = &half.now
 	}
 	if r.beside {
 		if there, _ := r.at.dir.Stat(ctx, r.at.name); hasBytes(&there, r.Content) && !r.overHalf { // An earlier start has saved it.
@@ -431,7 +431,7 @@ func (d *leftover) commit(ctx context.Context, r *Recovered) error {
 	if err == nil {
 		_, err = d.folder.Wait(context.WithoutCancel(ctx), res, replica.Saved, 0)
 	}
-	if err == nil && opts.Half != nil && !res.Entry.Ignored {
+	if err == nil && opts.Twin != nil && !res.Entry.Ignored {
 		d.dropHalf(ctx, r.at)
 	}
 	return err

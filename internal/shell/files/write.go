@@ -36,8 +36,8 @@ type PutOptions struct {
 	From *replica.Lease
 	// Model is an open file that the editor of that content was told it may resemble.
 	Model *File
-	// Half, for Commit, is a copy of what a new file had while it was open. If that has left the device, no rule takes the file.
-	Half *Entry
+	// Twin, for Commit, is as in ignored.Intent.
+	Twin *Entry
 	// Ignored has Commit make a new file an ignored one, whatever the rules say.
 	Ignored bool
 }
@@ -176,7 +176,7 @@ func (f *Folder) Commit(ctx context.Context, path string, ref content.Ref, key c
 		from := cmp.Or(opts.From, f.shared.lease())
 		defer from.EndAhead(ref)()
 		cut := opts.Model.sharesWith(from, ref)
-		to := ignored.Intent{Base: opts.Base, Half: opts.Half, Begun: ignored.Side(opts.Ignored)}
+		to := ignored.Intent{Base: opts.Base, Twin: opts.Twin, Begun: ignored.Side(opts.Ignored)}
 		return f.commit(ctx, path, to, from, opts.write(ref, key), func(l *layer, p *folder.Plan, w folder.Write) error {
 			err := p.PutThrough(path, w)
 			if err == nil && cut && p.Subject >= 0 && l.r == from.Replica() {
