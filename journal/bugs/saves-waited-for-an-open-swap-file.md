@@ -10,4 +10,4 @@
 
 **Cost.** `sync` still fails while such a file is open and has bytes, and now names it. If the device stops meanwhile, the file is ignored even if it was fsynced, as a database server's may be. `status` names it.
 
-**Tests.** `TestNoSaveWaitsForAFileThatItsProgramKeepsOpen`, `TestASlowSaveOfAnIgnoredFileIsNotSent`, `TestASyncedTemporaryFileOutlastsAStopAndIsNotSent`.
+**Tests.** `TestNoSaveWaitsForAFileThatItsProgramKeepsOpen`, `TestASlowSaveOfAnIgnoredFileIsNotSent`, `TestASyncedTemporaryFileOutlastsAStopAndIsNotSent`, `TestACopyWaitsForTheRenameOfASlowGuardedFile`. The first try gave the file a new batch at its close, and so lost track of one that is then copied to an ignored file: `TestATemporaryFileThatIsCopiedToAnIgnoredOneIsNotSent`.

@@ -124,3 +124,21 @@ func TestASyncWaitsForATemporaryFileAndSendsWhatItBecomes(t *testing.T) {
 	p.finish()
 	b.expectOutput(`cat notes tmp* 2> /dev/null | grep -c new`, "1\n")
 }
+
+// LibreOffice saves so.
+func TestATemporaryFileThatIsCopiedToAnIgnoredOneIsNotSent(t *testing.T) {
+	a, b := pair(t, "python3")
+	a.sh(`echo '*.odt' > .lockboxignore; echo old > notes`)
+	sync(a, b)
+	took := a.sh(`python3 -c '
+import os, tempfile, time
+f, name = tempfile.mkstemp(dir=".")
+os.write(f, b"secret"); began = time.time(); os.close(f)
+open("diary.odt", "w").write("secret"); os.unlink(name)
+print(time.time() - began < 0.5)'`)
+	if took != "True\n" {
+		t.Skip("the program has outlasted its file's wait")
+	}
+	sync(a, b)
+	b.expectOnlySaved(".lockboxignore", "notes")
+}

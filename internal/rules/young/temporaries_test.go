@@ -95,3 +95,20 @@ func TestNoTimeEndsTheWaitOfWhatIsKnownToBeUnfinished(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyWaitsForTheRenameOfASlowGuardedFile(t *testing.T) {
+	var s scene
+	began, batch := s.now, s.Begin(Entry{By: 1, InEmpty: true}, s.now)
+	s.now = s.now.Add(RestTime - tick)
+	s.Review(s.now)
+	s.AwaitRename(batch, began, s.now)
+	closed := s.now
+	for s.Busy(batch) && s.Insists(batch) {
+		s.now = s.now.Add(tick)
+		s.See(1, State{}, s.now)
+		s.Review(s.now)
+	}
+	if got := s.now.Sub(closed); got != LoneTime || s.Busy(batch) {
+		t.Errorf("it has waited for %v, and still does: %v", got, s.Busy(batch))
+	}
+}

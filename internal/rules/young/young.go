@@ -298,14 +298,11 @@ func (t *Tracker) Confirm(batch withhold.Batch) {
 	}
 }
 
-// AwaitRename gives a copy's program time to rename a guarded file that it has just closed. If that has been open
-// for long, a sync may be waiting for the close, and must not get in between.
+// AwaitRename gives a copy's program time to rename a guarded file that it has just closed. One that has been open
+// for long has used up the copy's own wait, and a sync may be waiting for its close.
 func (t *Tracker) AwaitRename(batch withhold.Batch, began, now time.Time) {
-	if c := t.with(batch); c != nil {
-		c.workedAt, c.due = now, false
-		if now.Sub(began) >= LoneTime {
-			c.renameBy, c.renaming = now.Add(LoneTime), true
-		}
+	if c := t.with(batch); c != nil && now.Sub(began) >= LoneTime/2 {
+		c.renameBy, c.renaming, c.due = now.Add(LoneTime), true, false
 	}
 }
 

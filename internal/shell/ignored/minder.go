@@ -99,10 +99,6 @@ func (m *minder) begin(b begun, n note) {
 	}
 	at := slot{b.Dir, b.Name}
 	m.begun[at] = b
-	if b.MayBeTemporary && b.batch != 0 {
-		last := m.temporaries.get(b.By)
-		m.temporaries.put(b.By, append(last[max(len(last)+1-keptTemporaries, 0):], b))
-	}
 	if n == standIn {
 		m.ignores.Store(true)
 	}
@@ -119,6 +115,10 @@ func (m *minder) track(b *begun) {
 		return
 	}
 	m.states[b.By], b.temporary = b.state, m.copies.IsSave(b.batch)
+	if b.MayBeTemporary {
+		last := slices.DeleteFunc(m.temporaries.get(b.By), func(old begun) bool { return old.Place == b.Place })
+		m.temporaries.put(b.By, append(last[max(len(last)+1-keptTemporaries, 0):], *b))
+	}
 	if idle {
 		m.Wake()
 	}
