@@ -12,7 +12,7 @@
 |---|---|
 | None | 27.6 MB |
 | 0.7 s | 3.1 to 4.6 MB |
-| 2 s | 2.4 MB |
+| 2 s | 2.4 MB, and 4.6 when load made the run three times as long |
 | Until the end | 1.7 MB |
 | Deleting after the close | 0.6 to 0.7 MB |
 
