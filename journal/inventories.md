@@ -6,7 +6,7 @@
 ## The shape
 
 An inventory is a chain of ordinary parcels with a mark. So keepers pass it on, mend it and move it to a store with no new code, and a chunk that two inventories or an ordinary parcel list is stored and sent once.
-A device writes it on the bulk lane when that has nothing else to do, one parcel at a time. No save, verdict or waking waits for it. A sleep waits for the names and the new content, and not for a backlog.
+A device writes it on the bulk lane, one parcel at a time, and only [its cheap part](#during-a-long-upload) passes the deposits. No save, verdict or waking waits for it. A sleep waits for the names and the new content, and not for a backlog.
 
 What a device has written is a row of its index, and the depot lists each series' last parcel and length. If the two differ, as after a restore, a crash or a change of keeper, the device reads its own labels.
 That is the taker with another key, so rule 6 needs no way to notice a restore.
@@ -26,6 +26,39 @@ So a thief can take back only what was added while the room was over half full, 
 A spare with several files goes only once all are replaced. `status` names what then finds no room.
 
 The bound of 100,000 files was the device's guess at a hub's memory, and hid what it dropped. The hub has its own bound, so the guess is gone. That one is now for each series, or a fresh one had only what its predecessor left.
+
+### With several members
+
+That first held only for a circle of one. A parcel was a spare by the bytes that it *brought*, so the second device to list a version, or the first if a deposit had brought it, put it in its line for good. It now goes by the bytes that it lists.
+That left the spares of a device that is off, which nobody else can withdraw.
+
+| Option | Why not |
+|---|---|
+| Any member may withdraw any spare, or the hub drops the twins of one | A thief could then empty the upper half of the desktop's inventory too. |
+| The hub counts only the caller's spares against it | The size would no longer bound a hub's disk, and it needs new hubs. |
+| Withdraw whatever is replaced, at once | With the room just over half full, deleting the folder would take that content from the hubs for no need. |
+| **Withdraw replaced content while less than 3/8 is free** | Chosen. A device goes off with room for a file of a quarter of the quota, beside the eighth for small ones, unless current files fill it. |
+
+What was current when a device went off holds its room until it is back. That is its state of the folder, and `status` names what does not fit.
+
+A device cannot tell what a withdrawal frees, since others may list the same chunks. It used to add the spare's size to the room, and now waits for the hub's word, and withdraws more after each refusal while that could be enough.
+
+## What was passed over
+
+A look judges only new contents, and each look's lot has half the quota. So what was once passed over stayed out for the week.
+To judge it again with each lot would let an import creep in, half a quota at a time, until no later save had room. So there are two rules:
+
+- A unit that is wanted and not kept is remembered with its files. It is judged as new when one of them goes, or the last has come.
+- Crowded files get what a fresh series would have: half the quota, less the current content that is kept. That takes a walk over the kept files, so it waits until a 64th of the quota or 1 MiB more has left the folder than has been added.
+
+A first draft also walked each such unit after any move. That was needless: a move out of a unit is a copy and a deletion.
+
+## During a long upload
+
+A rescued machine can open no deposit, so a save that was called deposited behind a film was in no rescue until the film had gone. To put the whole inventory first would hold the film's only copy behind a backlog of 500 MB, and send an import's chunks twice.
+So names pass, and contents that the depot has already, and up to 1 MiB of others for each look. The weekly fresh series waits.
+
+Such a parcel does not ask what the depot lacks. A hub takes a question for the start of a new upload, and after 30 s may drop the film's chunks as abandoned when room is short. The parcel goes with no chunks, and the refusal names any that are lacking.
 
 ## Where it is blunter than the rules
 

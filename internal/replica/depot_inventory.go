@@ -16,8 +16,8 @@ import (
 	"lockbox/internal/rules/stakes"
 )
 
-// This file keeps the device's inventory up to date. It uses the bulk lane while that has nothing else to do,
-// with one parcel on its way at a time. depot_inventory_keep.go adds the content.
+// This file keeps the device's inventory up to date. It uses the bulk lane, with one parcel on its way at a time.
+// depot_inventory_keep.go adds the content, and depot_inventory_ahead.go has what does not wait for the deposits.
 
 const (
 	// inventoryRow is beside memoryRow.
@@ -228,8 +228,8 @@ func (r *Replica) listsFolder() bool {
 	return r.catchUp.Filled && !r.catchUp.Partial && !r.archive.staging() && !r.attic.unreturned()
 }
 
-// stockUp takes one step, and reports whether there was one to take. It may let go of the lock.
-func (s *DepotSession) stockUp() bool {
+// stockUp takes one step, and reports whether there was one to take. ahead leaves out what can wait for the deposits. It may let go of the lock.
+func (s *DepotSession) stockUp(ahead bool) bool {
 	r, in := s.r, &s.r.inventories
 	switch {
 	case s.own == nil || !s.mayStock() || s.pending != nil || s.take != nil:
@@ -251,10 +251,19 @@ func (s *DepotSession) stockUp() bool {
 	if !in.dueAt.IsZero() && r.clock.Passed(in.dueAt) {
 		s.look()
 	}
-	if s.sound.busy() {
-		return s.advanceStock(s.sound)
+	w := s.sound
+	if !w.busy() && (w == nil || !ahead) {
+		w = s.fresh
 	}
-	return s.fresh != nil && s.advanceStock(s.fresh)
+	if w == nil {
+		return false
+	}
+	s.stepping = true
+	defer func() { s.stepping = false }()
+	if ahead {
+		return s.advanceAhead(w)
+	}
+	return s.advanceStock(w)
 }
 
 // heed reports whether the device remembers all that the depot lists of its inventories.
@@ -315,13 +324,11 @@ func (s *DepotSession) look() {
 // advanceStock sends names ahead of all content but a little that is new.
 func (s *DepotSession) advanceStock(w *stockWork) bool {
 	defer s.r.clock.Signal(Progress)
-	s.stepping = true
-	defer func() { s.stepping = false }()
 	switch {
 	case w.unjudged && (w.Complete || !w.naming):
 		s.judgeContent(w)
 	case w.batch == nil && len(w.queue) > 0 && (!w.naming || s.goesAheadOfNames(w)):
-		s.beginBatch(w)
+		s.beginBatch(w, len(w.queue))
 	case w.naming && (w.batch == nil || w.batch.large || w.batch.retries > 0):
 		s.sealStock(w, nil)
 	case w.batch != nil:
@@ -475,7 +482,7 @@ func (s *DepotSession) stockRefused(why error) {
 		p.work.Abandoned = true
 		s.chooseWork()
 	case p.batch != nil:
-		s.batchRefused(p.work, refusal != nil && refusal.Code == parcel.Missing)
+		s.batchRefused(p.work, refusal)
 	case refusal != nil && refusal.Code == parcel.Full:
 		s.pauseStock(ErrDepotFull)
 	default:

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/rules/circle"
 	"lockbox/internal/rules/folder"
@@ -218,6 +219,154 @@ func TestARescuedMachineWaitsAWeekForWhatAStoreLacks(t *testing.T) {
 			w.dial(m).bare = true
 			w.run(time.Minute)
 			m.wantAbsent("film", fs.ErrNotExist)
+		})
+	}
+}
+
+func TestReplacedVersionsGiveWayInACircleOfSeveral(t *testing.T) {
+	for name, save := range map[string]func(w *guarded, laptop, desktop *node, put func()){
+		"both on": func(w *guarded, laptop, desktop *node, put func()) {
+			w.together(laptop, desktop, put)
+			w.work(laptop)
+			w.work(desktop)
+		},
+		"deposited first": func(w *guarded, laptop, _ *node, put func()) { w.work(laptop, put) },
+		"by turns": func(w *guarded, laptop, desktop *node, put func()) {
+			w.work(laptop, put)
+			w.work(desktop)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newGuarded(t, "laptop", "desktop")
+			laptop, desktop, report := n[0], n[1], random(400_000)
+			w.depot.SetInventories(2_000_000)
+			w.work(laptop)
+			w.work(desktop)
+			for range 12 {
+				save(w, laptop, desktop, func() { laptop.put("deck", random(180_000)) })
+			}
+			w.work(laptop, func() { laptop.remove("deck"); laptop.put("report", report) }) // The desktop is off.
+			if in := laptop.Status().Inventory; in.Kept != 1 || in.Short.Count > 0 {
+				t.Errorf("its status is %+v", in)
+			}
+			w.lose(laptop, desktop)
+			m, _ := w.rescue()
+			w.work(m)
+			m.wantFile("report", report)
+		})
+	}
+}
+
+func TestSmallEditsOfALargeFileGiveWay(t *testing.T) {
+	w, laptop := cramped(t, 8<<20)
+	mail := random(3 << 20)
+	w.work(laptop, func() { laptop.put("ballast", random(2<<20)) })
+	for i := range 40 {
+		copy(mail[i*70_000:], random(60_000))
+		w.visit(laptop, func() { laptop.put("mail", mail) })
+	}
+	contract := random(3 << 20)
+	w.work(laptop, func() { laptop.remove("mail"); laptop.put("contract", contract) })
+	w.lose(laptop)
+	m, _ := w.rescue()
+	w.work(m)
+	m.wantFile("contract", contract)
+}
+
+func TestWhatWasPassedOverIsKeptOnceItFits(t *testing.T) {
+	bundle := func(n *node) {
+		n.put("talk/.lockboxunit", []byte("\n"))
+		n.put("talk/clips/video", random(1_500_000))
+	}
+	for name, c := range map[string]struct{ crowd, change func(*node) }{
+		"a file is deleted":        {bundle, func(n *node) { n.remove("talk/clips/video") }},
+		"a file is moved out":      {bundle, func(n *node) { n.move("talk/clips/video", "video") }},
+		"a directory is moved out": {bundle, func(n *node) { n.move("talk/clips", "clips") }},
+		"a lot is deleted":         {func(n *node) { n.put("lot", random(980_000)) }, func(n *node) { n.remove("lot") }},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, "/", restarts), func(t *testing.T) {
+				w, n := newGuarded(t, "laptop", "desktop")
+				laptop, text := n[0], random(50_000)
+				w.depot.SetInventories(2_000_000)
+				w.work(laptop)
+				w.together(laptop, n[1], func() { laptop.put("talk/text", text); w.run(time.Second); c.crowd(laptop) })
+				l := w.dial(laptop)
+				w.run(inventory.Delay)
+				if laptop.inventories.own.Kept().Len() > 1 {
+					t.Fatal("nothing has been passed over")
+				} else if restarts {
+					l.hangUp()
+					laptop.reboot()
+					l = w.dial(laptop)
+				}
+				c.change(laptop)
+				w.run(inventory.Delay)
+				l.hangUp()
+				w.lose(laptop, n[1])
+				m, _ := w.rescue()
+				w.work(m)
+				m.wantFile("talk/text", text)
+			})
+		}
+	}
+}
+
+func TestWhatWasCrowdedOutDoesNotCreepIn(t *testing.T) {
+	w, n := newGuarded(t, "laptop", "desktop")
+	laptop := n[0]
+	w.depot.SetInventories(2_000_000)
+	w.work(laptop)
+	w.together(laptop, n[1], func() {
+		for i := range 20 {
+			laptop.put(fmt.Sprint("photo", i), random(95_000))
+		}
+	})
+	for range 4 {
+		w.work(laptop, func() { laptop.put("deck", random(40_000)) })
+	}
+	if in := laptop.Status().Inventory; in.Kept != 11 {
+		t.Errorf("its status is %+v", in)
+	}
+}
+
+func TestSavesAreKeptDuringALongUpload(t *testing.T) {
+	for name, upload := range map[string]func(*node){
+		"a film": func(n *node) { n.put("film", random(24<<20)) },
+		"an import": func(n *node) {
+			for i := range 100 {
+				n.put(fmt.Sprint("photo", i), random(240_000))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, n := newGuarded(t, "laptop", "desktop")
+			laptop, files := n[0], map[string][]byte{"thesis": []byte("final version"), "notes": random(3000)}
+			w.together(laptop, n[1], func() { laptop.put("thesis", []byte("first draft")) })
+			w.work(laptop)
+			l := w.dial(laptop)
+			w.run(time.Minute)
+			l.upTo = l.up + 1<<20
+			upload(laptop)
+			w.run(time.Second)
+			for name, data := range files {
+				laptop.put(name, data)
+			}
+			for range inventory.Delay / (10 * time.Second) {
+				l.upTo += 400_000
+				l.Wake(lane.Bulk)
+				w.run(10 * time.Second)
+			}
+			if laptop.Status().Depot.Undeposited == 0 {
+				t.Fatal("the upload has ended")
+			}
+			l.hangUp()
+			w.lose(laptop, n[1])
+			m, _ := w.rescue()
+			w.work(m)
+			for name, data := range files {
+				m.wantFile(name, data)
+			}
 		})
 	}
 }

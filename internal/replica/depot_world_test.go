@@ -22,6 +22,8 @@ type line struct {
 	frozen   [lane.Count]bool
 	oldHub   bool
 	up, down int
+	// upTo, unless zero, is the count of bytes up at which the bulk lane waits.
+	upTo int
 	// short has the depot say that another keeper is silent.
 	short bool
 	// bare has it lack every chunk.
@@ -101,6 +103,9 @@ func withoutData(frame []byte) []byte {
 }
 
 func (l *line) send(on lane.Lane) bool {
+	if on == lane.Bulk && l.upTo > 0 && l.up >= l.upTo {
+		return false
+	}
 	frame := l.session.Next(on, nil)
 	if l.up += len(frame); frame != nil {
 		l.conns[on].Push(frame)

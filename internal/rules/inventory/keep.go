@@ -42,8 +42,9 @@ func (p Policy) IsBacklog(it Item) bool { return p.Parcels == 0 || it.Saved < p.
 // IsSmall reports whether so many bytes may use the room that is reserved for such.
 func (p Policy) IsSmall(bytes int64) bool { return bytes <= parcel.SmallKept(p.Quota) }
 
-// IsSpare reports whether a parcel that brings so many new bytes is to give way once its content is replaced. The first half of the
-// quota never does, so that a thief cannot take it back, and nor do small files until it is Crowded.
+// IsSpare reports whether a parcel that lists so many bytes is to give way once its content is replaced. The first half of the
+// quota never does, so that a thief cannot take it back, and nor do small files until it is Crowded. The bytes
+// count even if another parcel has brought them, since this one would go on holding their room.
 func (p Policy) IsSpare(bytes, room int64) bool {
 	return p.Complete && !p.Open && (!p.IsSmall(bytes) && room-bytes < p.Quota/2 || p.Crowded(room))
 }
@@ -51,10 +52,40 @@ func (p Policy) IsSpare(bytes, room int64) bool {
 // Crowded reports whether so little room is left that all content should be spare, and so go apart from names.
 func (p Policy) Crowded(room int64) bool { return room < p.Quota/4 }
 
+// Owed returns the bytes of replaced content to withdraw before this device needs their room. Only
+// a parcel's author can do that, and it may be off when another member has something to add.
+func (p Policy) Owed(room int64) int64 {
+	if p.Alone {
+		return 0
+	}
+	return p.Quota*3/8 - room
+}
+
+// Wants reports whether an item is to be kept if there is room.
+func (p Policy) Wants(it Item) bool {
+	return it.Pinned || p.Alone || p.isRecent(max(it.Saved, it.Modified))
+}
+
+// Admits reports whether an item is small enough for a series that keeps nothing else.
+func (p Policy) Admits(it Item) bool {
+	return it.Size <= p.Quota/2 && (it.Size <= MaxFile || it.Pinned || it.Unit || p.Alone)
+}
+
 // Choose returns the items to keep, the most valuable first. A series has half the quota for its backlog, and
 // as much for each later lot. Some backlog comes late, from a member that was away, and that always has a little.
 // For an item that does not fit, instead may return what has been kept of it so far.
-func (p Policy) Choose(items []Item, instead func(Item) (Item, bool)) (chosen []Item) {
+func (p Policy) Choose(items []Item, instead func(Item) (Item, bool)) []Item {
+	budgets := [2]int64{p.Quota / 2, max(p.Quota/2-p.Bytes, p.Quota/16)}
+	return p.choose(items, func(it Item) *int64 { return &budgets[btoi(p.IsBacklog(it))] }, instead)
+}
+
+// ChooseAgain is Choose for items that others have crowded out. They get what a fresh series would have left beside so many current bytes.
+func (p Policy) ChooseAgain(items []Item, current int64) []Item {
+	budget := p.Quota/2 - current
+	return p.choose(items, func(Item) *int64 { return &budget }, func(it Item) (Item, bool) { return it, false })
+}
+
+func (p Policy) choose(items []Item, budgetOf func(Item) *int64, instead func(Item) (Item, bool)) (chosen []Item) {
 	tier := func(it Item) int {
 		if it.Pinned {
 			return 0
@@ -62,13 +93,12 @@ func (p Policy) Choose(items []Item, instead func(Item) (Item, bool)) (chosen []
 		return 1 + 2*btoi(!p.isRecent(it.Modified)) + btoi(!p.IsSmall(it.Size))
 	}
 	slices.SortStableFunc(items, func(a, b Item) int { return cmp.Or(tier(a)-tier(b), cmp.Compare(b.Modified, a.Modified)) })
-	budgets := [2]int64{p.Quota / 2, max(p.Quota/2-p.Bytes, p.Quota/16)}
 	for _, it := range items {
-		if !it.Pinned && !p.Alone && !p.isRecent(max(it.Saved, it.Modified)) {
+		if !p.Wants(it) {
 			continue
 		}
-		budget := &budgets[btoi(p.IsBacklog(it))]
-		fits := it.Size <= *budget && (it.Size <= MaxFile || it.Pinned || it.Unit || p.Alone)
+		budget := budgetOf(it)
+		fits := it.Size <= *budget && p.Admits(it)
 		if !fits {
 			it, fits = instead(it)
 		}

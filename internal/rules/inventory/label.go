@@ -32,7 +32,7 @@ type Label struct {
 	End, Complete bool
 	// Fetching is as in parcel.Marks.
 	Fetching bool
-	// Spare, unless zero, is the room that the parcel has taken. It has only content, nothing builds on it, and its author may withdraw it.
+	// Spare, unless zero, is the room that the parcel's chunks take. It has only content, nothing builds on it, and its author may withdraw it.
 	Spare int64
 }
 

@@ -38,6 +38,9 @@ type Series struct {
 	// Judged has the contents that have been kept or passed over, under Quota. Short has those that should have been kept, and found no room.
 	Judged, Short causal.Set
 	Quota         int64
+	// Crowded has the judged contents that others have kept out, and Passed the units that were wanted and are not kept.
+	Crowded causal.Set
+	Passed  []Passed
 
 	listed bool // in this session
 }
@@ -47,6 +50,12 @@ type Spare struct {
 	ID   parcel.ID
 	Kept causal.Set
 	Room int64
+}
+
+// Passed has the contents that a series lacks of one unit. Partial says that the device lacked some too.
+type Passed struct {
+	Dots    causal.Set
+	Partial bool
 }
 
 // Add is called when the depot holds the next parcel.
@@ -84,23 +93,32 @@ func (s *Series) IsSpare(d causal.Dot) bool {
 	return slices.ContainsFunc(s.Spares, func(spare Spare) bool { return spare.Kept.Has(d) })
 }
 
-// GiveWay takes out the oldest Spares that keep nothing current, as few as free so many bytes, and returns them. It takes none unless that is enough.
-// The count of parcels stays, so the next session reads from the depot which of them have gone.
-func (s *Series) GiveWay(bytes int64, current causal.Set) (gone []Spare) {
-	var left []Spare
-	for _, spare := range s.Spares {
-		if bytes > 0 && len(spare.Kept.Intersect(current)) == 0 {
-			gone, bytes = append(gone, spare), bytes-spare.Room
-		} else {
-			left = append(left, spare)
+// Stale returns the room of the Spares that keep nothing current.
+func (m Memory) Stale(current causal.Set) (bytes int64) {
+	for _, s := range m {
+		for _, spare := range s.Spares {
+			if spare.isStale(current) {
+				bytes += spare.Room
+			}
 		}
 	}
-	if bytes > 0 {
-		return nil
-	}
-	s.Spares = left
-	for _, spare := range gone {
-		s.Kept.RemoveAll(spare.Kept)
+	return bytes
+}
+
+func (spare Spare) isStale(current causal.Set) bool { return len(spare.Kept.Intersect(current)) == 0 }
+
+// GiveWay takes out the oldest of those, as few as free so many bytes, and returns them.
+// The count of parcels stays, so the next session reads from the depot which of them have gone.
+func (m Memory) GiveWay(bytes int64, current causal.Set) (gone []Spare) {
+	for _, s := range m {
+		s.Spares = slices.DeleteFunc(s.Spares, func(spare Spare) bool {
+			goes := bytes > 0 && spare.isStale(current)
+			if goes {
+				gone, bytes = append(gone, spare), bytes-spare.Room
+				s.Kept.RemoveAll(spare.Kept)
+			}
+			return goes
+		})
 	}
 	return gone
 }
@@ -193,7 +211,7 @@ func (m Memory) Delay(alone bool) time.Duration {
 }
 
 func (s *Series) sets() []*causal.Set {
-	return []*causal.Set{&s.Headers, &s.Bare, &s.Firm, &s.Kept, &s.Judged, &s.Short}
+	return []*causal.Set{&s.Headers, &s.Bare, &s.Firm, &s.Kept, &s.Judged, &s.Short, &s.Crowded}
 }
 
 // Append encodes m.
@@ -207,6 +225,7 @@ func (m Memory) Append(b []byte) []byte {
 		b = compact.AppendList(appendID(b, s.Tip), s.Spares, func(b []byte, spare Spare) []byte {
 			return binary.AppendVarint(causal.AppendSet(appendID(b, spare.ID), spare.Kept), spare.Room)
 		})
+		b = compact.AppendList(b, s.Passed, func(b []byte, p Passed) []byte { return compact.AppendFlags(causal.AppendSet(b, p.Dots), p.Partial) })
 		return appendSets(compact.AppendList(b, s.Checkpoints, appendID), s.sets())
 	})
 }
@@ -221,6 +240,11 @@ func LoadMemory(b []byte) Memory {
 		r.Flags(&s.Usable, &s.Complete, &s.Fetching, &s.Open, &s.Abandoned, &s.Purged)
 		s.Tip = readID[parcel.ID](r)
 		s.Spares = compact.ReadList(r, func(r *compact.Reader) Spare { return Spare{readID[parcel.ID](r), causal.ReadSet(r), r.Varint()} })
+		s.Passed = compact.ReadList(r, func(r *compact.Reader) Passed {
+			p := Passed{Dots: causal.ReadSet(r)}
+			r.Flags(&p.Partial)
+			return p
+		})
 		s.Checkpoints = compact.ReadList(r, readID[causal.ID])
 		readSets(r, s.sets())
 		return s
