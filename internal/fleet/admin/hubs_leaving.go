@@ -46,6 +46,7 @@ func (p *hubPool) standings(ctx context.Context, r removal) ([]reply[standing], 
 			err = errors.Join(err, fmt.Errorf("%s still takes deposits, and so %w: try again or, to give that up, stop it first", addr, errPassing))
 		}
 	}
+	err = errors.Join(err, p.checkGivenUp(r, reached))
 	if err == nil {
 		err = p.checkHeirs(ctx, r, reached) // First, since what an heir finds missing is then owed to it.
 	}
@@ -66,6 +67,18 @@ func mayRun(l *hubLink, failure error, others []reply[standing]) error {
 	for _, other := range others {
 		if slices.Contains(other.value.memory.Hears, l.hub.Key) {
 			return fmt.Errorf("%s answers %s, and does not answer here, so it may have a last copy: %w or, to give that up, stop it or give --without %[1]s", addr, other.addr, errAway)
+		}
+	}
+	return nil
+}
+
+// checkGivenUp fails if a hub that must lose nothing hears one that is given up in the same change. That is not drained, so its copies would count.
+func (p *hubPool) checkGivenUp(r removal, running []reply[standing]) error {
+	for _, l := range p.linksWhere(func(addr string) bool { return slices.Contains(r.leaving, addr) && !r.guards(addr) }) {
+		for _, s := range running {
+			if r.guards(s.addr) && slices.Contains(s.value.memory.Hears, l.hub.Key) {
+				return fmt.Errorf("%s still answers %s, which may count on it for a last copy: remove it by itself first, or stop it", l.hub.Addr, s.addr)
+			}
 		}
 	}
 	return nil

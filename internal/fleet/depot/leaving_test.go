@@ -64,6 +64,19 @@ func TestHubsThatLeaveTogetherDoNotVouchForEachOther(t *testing.T) {
 	})
 }
 
+func TestAHubThatIsGivenUpVouchesForNoOther(t *testing.T) {
+	run(t, 3, func(t *testing.T, w *world) {
+		leaving, given, off := w.Hubs[0], w.Hubs[1], w.Hubs[2]
+		w.restart(off, func() { off.Depot.Off = true })
+		w.save(leaving, 2)
+		w.Pass(time.Minute)
+		err := w.Admin.Operator.Relist(t.Context(), admin.HubChange{Remove: []string{leaving.Addr, given.Addr}, Without: []string{given.Addr}})
+		if err == nil || !strings.Contains(err.Error(), "by itself") {
+			t.Fatalf("the removal gives %v", err)
+		}
+	})
+}
+
 func TestAHubThatMissesItsPacksIsNotRemoved(t *testing.T) {
 	run(t, 1, func(t *testing.T, w *world) {
 		old, right := w.Hubs[0], blob.Dir(disk.Dir(t.TempDir()), "hub")
