@@ -34,6 +34,27 @@ The limit is what the same files cost in plain directories.
 - A review looks at the disturbed units, their families and rivals, and those that had a chore last time. A side of a conflict drops out once a chore has left it as it is.
 - A unit's lots are kept in order, and the survey of a gap goes on from where it stopped.
 
+## Figures
+
+These are of one device's CPU, with bundles of three files. Old (578d0561) and new ran alternately, on a busy machine. The new program has the other work of those days too.
+
+| Job | 240 bundles, old | New | 2,400 bundles, old | New |
+|---|---|---|---|---|
+| Import them, s | 0.27, 0.28, 0.30 | 0.19, 0.18, 0.19 | 14.8, 15.9, 14.3 | 1.4, 1.1, 1.3 |
+| Collect them, s | 0.55, 0.64, 0.57 | 0.42, 0.46, 0.46 | 20.7, 25.7, 21.7 | 1.5, 1.5, 1.4 |
+| Save one more, ms | 5.4, 5.5, 5.0 | 2.6, 2.7, 2.8 | 14.6, 12.7, 14.9 | 2.8, 2.9, 2.6 |
+| A conflict in each third one, s | 1.00, 0.99, 0.88 | 0.22, 0.28, 0.26 | 79, 86, 75 | 2.2, 2.3, 2.0 |
+| A save in one of those, ms | 5.6, 5.9, 5.5 | 2.3, 2.3, 2.0 | 54, 53, 50 | 4.5, 3.3, 3.0 |
+
+| Collect a repository that changed offline, s | Old | New |
+|---|---|---|
+| 2,400 files | 0.68, 0.66, 0.72 | 0.61, 0.77, 0.68 |
+| 24,000 files | 26.8, 39.6, 27.4 | 4.6, 3.9, 4.6 |
+
+In single runs of the new program, 21,000 bundles cost 0.96 ms each to import and 5.9 ms for each conflict, where 4,500 cost 0.79 and 5.2.
+A repository of 120,000 files took 43 s, of which 5 s was one more walk, in `isTorn`. That has been removed since.
+`BenchmarkANewUnitAmongMany` times the tree alone.
+
 ## Checks
 
 A build in which each arrangement and review also went through all the other units, and failed if one of those would have changed or had a chore,

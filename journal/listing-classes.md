@@ -30,9 +30,20 @@ Only the last two were built.
 A parcel leaves a list lazily. Deleting at once moves the whole list, and labels are read from its front.
 Blocks leave a cost of one union for each 128 parcels whenever one goes: 200 for that month. A tree of them would remove it, and was not worth its code.
 
+## Figures
+
+These are ms of the device's CPU for one save of 40 bytes, until it is deposited. Old (578d0561) and new ran alternately, on a busy machine. The new program has the other work of those days too.
+
+| Parcels waiting | Old | New |
+|---|---|---|
+| Up to 1,200 | 1.8, 1.5, 1.9 | 1.5, 1.6, 1.5 |
+| About 12,000 | 6.7, 7.0, 8.1 | 1.6, 1.6, 1.5 |
+
+With 12,000 waiting, `status` fell from 3.9 ms to 0.6 ms, in one run of each.
+
 ## Checks
 
 The lists keep the listing's order, so behaviour is as it was: 314 of 315 schedules in ten scenes have the same digest. The other, seed 7132, gives
 either of two digests with the old program too. `TestClassesAndBlocksAgreeWithTheirParcels` compares both with a walk, under random changes and an eviction.
 
-A listing takes about 500 bytes more, and a parcel 24.
+A listing takes about 600 bytes more, and a parcel 16, by counting its fields.

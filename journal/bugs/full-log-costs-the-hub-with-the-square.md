@@ -6,6 +6,6 @@
 
 **Cause.** For each eviction in the log, a summary read the whole log to find the members that it waits for, and so did the list of members that are unaware.
 
-**Fix.** Each reads the log once (`Log.NotAfter`).
+**Fix.** Each reads the log once (`Log.NotAfter`). The two now cost 65 ms there. These figures are from one run of each.
 
 **Test.** `TestASummaryReadsTheLogOnceForAllItsEvictions`.
