@@ -96,3 +96,37 @@ func TestZerosThatAreWrittenInPlaceOutlastAKill(t *testing.T) {
 	a.awaitDrafts(0)
 	a.expectFiles(".", string(want))
 }
+
+func TestADraftTakesThePlaceOfItsHalfInAnotherTenure(t *testing.T) {
+	t.Parallel()
+	for name, end := range map[string]func(a, b *device){
+		"joined again": func(a, b *device) {
+			b.Run("evict", a.Name, "--yes")
+			a.world.Eventually("it has unmounted", func() error { return errIf(a.mounted(), "it has not") })
+			a.Stop()
+			a.Join(b.Node)
+		},
+		"a new circle": func(a, b *device) {
+			a.kill()
+			b.Stop()
+			a.Init("--new-circle")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "dd")
+			_, write := a.writing("f")
+			write("f", "part")
+			sync(a, b)
+			write("f", "partmore")
+			a.sh(`sync -f .`)
+			end(a, b)
+			a.up()
+			a.awaitDrafts(0)
+			if b.mounted() {
+				a.world.Settle(a.Node, b.Node)
+				sync(a, b)
+			}
+			a.expectFiles(".", "partmore")
+		})
+	}
+}

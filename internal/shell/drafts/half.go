@@ -16,7 +16,9 @@ func (d *leftover) halfOf(ctx context.Context, at site) (half site, ok bool) {
 	half = site{dir: at.dir, name: files.MarkedName(at.name, "unfinished", time.Unix(d.state.Begun, 0), false)}
 	half.now, _ = half.dir.Stat(ctx, half.name) // It may have none.
 	e := &half.now
-	return half, !d.pastDamage && e.Kind == folder.File && (e.IsPart() || e.MTime == d.state.MTime && e.Size() == d.state.Size) && !e.Ignored && e.MTime <= d.state.MTime && d.folder.WroteHere(e)
+	// A device that has joined again, or has begun a new circle, saved it under an id that is no member's now.
+	own := d.folder.WroteHere(e) || !d.folder.Replica().Log().Live(e.Author)
+	return half, !d.pastDamage && e.Kind == folder.File && (e.IsPart() || e.MTime == d.state.MTime && e.Size() == d.state.Size) && !e.Ignored && e.MTime <= d.state.MTime && own
 }
 
 // dropHalf is for a file that was saved just before the device stopped.
