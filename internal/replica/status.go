@@ -135,7 +135,7 @@ func (r *Replica) Status() (s Status) {
 	return s
 }
 
-// Standing is for those who follow every change of members or peers. It costs a tenth of Status.
+// Standing is for those who follow every change of members or peers.
 func (r *Replica) Standing() Standing {
 	r.mu.Lock()
 	defer r.mu.Unlock()
