@@ -36,7 +36,8 @@ type account struct {
 	pinched    atomic.Bool                // the disk has less room than its quota
 	cramped    atomic.Bool                // and most of that is used, so what would give way must be freed ahead of need
 	setBack    atomic.Bool                // it has lost or refused something in this run
-	collecting chan struct{}              // full while a visit has the turn to fetch
+	collecting turn                       // to fetch from another keeper
+	hurrying   turn                       // likewise, among urgent visits
 	unpassed   atomic.Int64               // bytes of members' chunks since the other keepers were last offered any
 	allowed    atomic.Int64               // its quota, as the hub last gave it
 	namedBy    sync.Map                   // the hubs that held something of it when they were asked

@@ -246,3 +246,23 @@ func TestChunksThatSeveralParcelsListAreFetchedOnce(t *testing.T) {
 		w.holds(emptied, saves...)
 	})
 }
+
+func TestASmallSaveIsRefilledAheadOfALargeOneThatIsUnderWay(t *testing.T) {
+	run(t, 2, func(t *testing.T, w *world) {
+		const trip = 100 * time.Millisecond
+		from, emptied := w.Hubs[0], w.Hubs[1]
+		w.save(from, 25*large)
+		small := w.save(from, 1)
+		w.spreadHubs(trip)
+		emptied.Stop()
+		emptied.Empty()
+		emptied.Start()
+		for w.Pass(trip); w.metric("depot_received_bytes_total", emptied) < chunkSize; {
+			w.Pass(trip)
+		}
+		listed, err := w.call(emptied, w.b).Listed()
+		if _, ok := listed[small.ID]; !ok || len(listed) != 1 {
+			t.Errorf("the first listing has %d parcels, and the small one: %v; %v", len(listed), ok, err)
+		}
+	})
+}

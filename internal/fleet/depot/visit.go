@@ -14,9 +14,29 @@ import (
 // A visit waits so long for another of the same circle. A bulk one that gives up comes back only after
 // ever longer pauses, so a refill would go on long after its last byte.
 const (
-	urgentTurnWait = 3 * time.Second
+	urgentTurnWait = time.Second
 	bulkTurnWait   = 30 * time.Second
 )
+
+// A turn is full while a visit has it.
+type turn chan struct{}
+
+// take waits so long for it. The caller must call end, whether it has had the turn or not.
+func (t turn) take(ctx context.Context, wait time.Duration) (end func(), had bool) {
+	end = func() { <-t }
+	select {
+	case t <- struct{}{}:
+		return end, true
+	default:
+	}
+	select {
+	case t <- struct{}{}:
+		return end, true
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return func() {}, false
+}
 
 // hostVisits serves one visit after another.
 func (d *Depot) hostVisits(ctx context.Context, pipe line, caller org.Key, listed func() bool) {
@@ -144,8 +164,8 @@ func (a *account) collect(ctx context.Context, pipe line, from org.Key, bulk boo
 	return code, nil
 }
 
-// fetch is the rest of a visit, after the listing. Two at once would bring the same bytes, so they take turns. But an
-// urgent one waits only in a refill, and not for long.
+// fetch is the rest of a visit, after the listing. Two at once would bring the same bytes, so they take turns. But a
+// member may be waiting for an urgent one. That waits only in a refill, and never for a bulk one, which may take hours.
 func (t *talk) fetch(ctx context.Context, collector *rules.Collector) error {
 	a, due := t.account, collector.Due()
 	repay, err := t.lenders().in.borrow(ctx, t.keeper, min(due, wire.LineWindow))
@@ -153,21 +173,19 @@ func (t *talk) fetch(ctx context.Context, collector *rules.Collector) error {
 		return err
 	}
 	defer repay()
-	if due > 0 && (t.bulk || !a.whole.Load()) {
-		wait := urgentTurnWait
-		if t.bulk {
-			wait = bulkTurnWait
+	switch {
+	case due == 0:
+	case t.bulk:
+		end, had := a.collecting.take(ctx, bulkTurnWait)
+		defer end()
+		if !had {
+			t.end(parcel.Missing)
 		}
-		select {
-		case a.collecting <- struct{}{}:
-			defer func() { <-a.collecting }()
-		case <-time.After(wait):
-			if t.bulk {
-				t.end(parcel.Missing)
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	case !a.whole.Load():
+		end, _ := a.hurrying.take(ctx, urgentTurnWait) // Without it, some bytes only come twice.
+		defer end()
+		end, _ = a.collecting.take(ctx, 0) // Likewise.
+		defer end()
 	}
 	if _, err := a.use(secondHand, func(b *rules.Book) { collector.Proceed(b, t.put) }); err != nil {
 		return err
