@@ -75,10 +75,11 @@ func (h *home) storedArrivals(id circle.ID) circle.Arrivals {
 	if err != nil {
 		return nil
 	}
-	all := circle.Arrivals{}
+	// A bound overrules every later word. So it leaves room for a hub that had the join at about the same time, by another clock.
+	all, by := circle.Arrivals{}, info.ModTime().Add(time.Minute)
 	for _, r := range log.Records() {
 		if r.Kind == circle.Join {
-			all[r.ID] = circle.Unnoted(info.ModTime().Unix())
+			all[r.ID] = circle.Unnoted(by.Unix())
 		}
 	}
 	return all

@@ -99,6 +99,26 @@ func TestADeviceThatIsNewerThanTheLossSparesAnOldMember(t *testing.T) {
 	}
 }
 
+func TestAnUpgradedDevicesSlowClockClearsNoBackdatedJoin(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		laptop, desktop := c.nodes[0], c.nodes[1]
+		lost := time.Now()
+		time.Sleep(time.Minute)
+		written := time.Now().Add(-3 * time.Second)
+		thiefs := c.admitBackdated(laptop)
+		home := desktop.down().cfg.Home
+		if err := errors.Join(os.Remove(filepath.Join(home, contactsFile)), os.Chtimes(filepath.Join(home, sidecar.LogName), written, written)); err != nil {
+			t.Fatal(err)
+		}
+		desktop.up()
+		time.Sleep(time.Minute)
+		must.Get(desktop.Owner().EvictLost(desktop.ctx(), laptop.ID(), lost, desktop.phrase))
+		if desktop.Log().Live(thiefs.ID()) {
+			t.Error("the thief's machine stays")
+		}
+	})
+}
+
 func TestAStoppedDeviceEvictsOnTheHubsLogOrWarns(t *testing.T) {
 	for name, inReach := range map[string]bool{"with hubs in reach": true, "with none": false} {
 		t.Run(name, func(t *testing.T) {
