@@ -1,7 +1,12 @@
 package admin
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"io"
+	"slices"
+	"strings"
 
 	"lockbox/internal/fleet/admin/sheet"
 	"lockbox/internal/rules/circle"
@@ -55,13 +60,33 @@ func (o *Outcome) Grave() []string {
 func (o *Outcome) fail(err error) { o.Result, o.Error = Bad, err.Error() }
 
 // readList returns an outcome for each row, and groups the good ones by user.
-func (b base) readList(list io.Reader, columns ...string) (outcomes []Outcome, byUser [][]*Outcome, err error) {
-	rows, err := sheet.Read(list, b.knows, columns...)
+func (b base) readList(ctx context.Context, list io.Reader, columns ...string) (outcomes []Outcome, byUser [][]*Outcome, err error) {
+	var read bytes.Buffer
+	rows, err := sheet.Read(io.TeeReader(list, &read), b.knows, columns...)
+	unknownLogin := func(r sheet.Row) bool {
+		return r.Err == nil && !strings.Contains(r.Cells[0], "@") && !b.knows(r.Cells[0])
+	}
+	if errors.Is(err, sheet.ErrTitle) || slices.ContainsFunc(rows, unknownLogin) {
+		rows, err = b.readWithUnlisted(ctx, &read, columns)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
 	outcomes, byUser = groupRows(rows)
 	return outcomes, byUser, nil
+}
+
+// readWithUnlisted also knows the people who have a circle and no listed enrolment, as those whom 0.1.0 enrolled. That takes a census.
+func (b base) readWithUnlisted(ctx context.Context, list io.Reader, columns []string) ([]sheet.Row, error) {
+	c, err := b.logs.takeCensus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	users := map[string]bool{}
+	for _, one := range c.circles {
+		users[dossier.Fold(one.User)] = true
+	}
+	return sheet.Read(list, func(user string) bool { return b.knows(user) || user != "" && users[dossier.Fold(user)] }, columns...)
 }
 
 // knows reports whether anyone has been enrolled under a name.

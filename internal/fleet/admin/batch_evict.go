@@ -36,7 +36,7 @@ type Plan struct {
 
 // PlanEvictions finds the device of each row of a list. It changes nothing.
 func (ev *Evictor) PlanEvictions(ctx context.Context, list io.Reader) (*Plan, error) {
-	outcomes, byUser, err := ev.readList(list, "user", "device")
+	outcomes, byUser, err := ev.readList(ctx, list, "user", "device")
 	if err != nil {
 		return nil, err
 	}

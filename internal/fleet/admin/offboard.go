@@ -331,7 +331,7 @@ func (st *Staff) evictCircle(ctx context.Context, v *view) (evictions []Eviction
 
 // PlanOffboarding finds the person in each row of a list. It changes nothing.
 func (st *Staff) PlanOffboarding(ctx context.Context, list io.Reader) (*Plan, error) {
-	outcomes, byUser, err := st.readList(list, "user")
+	outcomes, byUser, err := st.readList(ctx, list, "user")
 	if err == nil {
 		_, err = st.pool.consult(ctx)
 	}

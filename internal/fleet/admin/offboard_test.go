@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lockbox/internal/fleet/admin"
+	"lockbox/internal/fleet/admin/sheet"
 	"lockbox/test/hubtest"
 )
 
@@ -230,6 +231,21 @@ func TestAPreviewAfterALossOfDisksDoesNotRuleOutDevices(t *testing.T) {
 		l, err := o.Admin.Staff.PreviewOffboarding(t.Context(), "ann")
 		if o.Check(err); l.Partial == nil || len(l.Warnings) != 1 {
 			t.Errorf("the preview is %+v", l)
+		}
+	})
+}
+
+func TestSomeoneWhoseEnrolmentIsNotListedIsAPersonInAList(t *testing.T) {
+	hubtest.Run(t, 3, func(t *testing.T, o *hubtest.Org) {
+		o.Circle("ann", "desk")
+		o.Circle("zoe", "desk")
+		found(o, "pc", o.Unlisted("Bob"))
+		p, err := o.Admin.Staff.PlanOffboarding(t.Context(), strings.NewReader("user\nann\nbob\nzoe\n"))
+		if err != nil || slices.ContainsFunc(p.Outcomes, func(row admin.Outcome) bool { return row.Result != admin.Planned }) {
+			t.Errorf("got %+v, %v", p, err)
+		}
+		if p, err := o.Admin.Staff.PlanOffboarding(t.Context(), strings.NewReader("user\nann\nSTAYING\nbob\n")); !errors.Is(err, sheet.ErrTitle) {
+			t.Errorf("below a title, got %+v, %v", p, err)
 		}
 	})
 }

@@ -4,11 +4,15 @@ package sheet
 // a file in which such a row would be passed over, or read under the wrong headings.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"unicode"
 )
+
+// ErrTitle refuses a file for a row with nobody in it.
+var ErrTitle = errors.New("could be the title of another list")
 
 // isPerson reports whether a cell has an address, or a name that the organisation knows.
 func (t *table) isPerson(cell string) bool {
@@ -83,9 +87,9 @@ func (t *table) followsTitle(record []string, line int) error {
 	hasText := strings.ContainsFunc(strings.Join(record, ""), func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) })
 	switch {
 	case t.title != 0 && t.isUsers(record):
-		return fmt.Errorf("line %d could be the title of another list, since it has no address or known user: correct it, or remove it with any rows below it that are not meant", t.title)
-	case !hasText || slices.ContainsFunc(record, t.isOnlyPerson):
-	case line == t.lastLine+1 && t.hasRowsShape(record):
+		return fmt.Errorf("line %d %w, since it has no address or known user: correct it, or remove it with any rows below it that are not meant", t.title, ErrTitle)
+	case !hasText || t.isUsers(record):
+	case line == t.lastLine+1 && (t.hasRowsShape(record) || slices.ContainsFunc(record, t.isOnlyPerson)): // Its cells may have moved.
 		t.stranger = line
 	default:
 		t.title = line

@@ -47,6 +47,7 @@ func TestNobodysRowIsPassedOverOrReadUnderOtherHeadings(t *testing.T) {
 		"name,user\nA,ann\n,\nStaying,keep\nZ,zoe\n":             "line 4 could be the title",
 		"name,user\nA,ann\nStaying,keep\n,\nZ,zoe\n":             "line 3 could be the title",
 		"name,user\nA,a@x.example\nStaying,keep\nZ,zoe\n":        "line 3 could be the title",
+		"user,by\nann,\n\nStaying,hr@x.example\nzoe,\n":          "line 4 could be the title",
 		"name,user\nA,ann\nB,bbo\nZ,zoe\n":                       "[ann bbo zoe]",
 		"user\na@x.example\nb@y.example\nzoe\n":                  "[a@x.example b@y.example zoe]",
 		"user,note\nann,left\n\nChecked by HR\n":                 "[ann Checked by HR]",
