@@ -56,6 +56,8 @@ Nothing tells a stalled `mkstemp` from a lock that is held all day. The first mu
 
 `sync` sends all else, waits for the file, and fails if it stays open. That is a nuisance for a private pid file, but to pass would be a wrong answer for a recording.
 
+At first every such file came back ignored after a stop. That [took a database's table out of sync for good](bugs/fsynced-file-came-back-ignored.md), so one that has had an `fsync` now comes back synced.
+
 ## Still open
 
 A move or link of a new open file between ignored and synced names saves the part under its name. Those calls need a version, to decide its side.

@@ -2,6 +2,7 @@ package mount
 
 // A file that is made as mkstemp makes one may be renamed to an ignored name. So it has no version and no half until it is closed
 // or renamed, whoever asks. Its draft keeps it, and nothing waits for it but a sync, since it may as well be a lock that is held all day.
+// After a stop it is ignored, unless it has had an fsync. That may be a database's table, which would stay ignored through all its later writes.
 
 // holdsBack reports whether f has bytes that must not leave yet. It is called with the table's lock.
 func (f *openFile) holdsBack() bool { return f.guarded && f.dirty && f.node.size > 0 }

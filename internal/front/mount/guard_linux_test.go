@@ -93,7 +93,7 @@ os.write(f, b"secret")
 	}
 }
 
-func TestASyncedTemporaryFileOutlastsAStopAndIsNotSent(t *testing.T) {
+func TestAnOpenTemporaryFileOutlastsAStopAndIsNotSent(t *testing.T) {
 	t.Parallel()
 	for name, end := range map[string]func(*device){"a kill": (*device).kill, "a stop": func(d *device) { d.Stop() }} {
 		t.Run(name, func(t *testing.T) {
@@ -102,14 +102,43 @@ func TestASyncedTemporaryFileOutlastsAStopAndIsNotSent(t *testing.T) {
 			sync(a, b)
 			a.python(`
 f = os.open("t", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
-os.write(f, b"secret" * 50000); os.fsync(f)`)
+os.write(f, b"secret" * 50000)`)
 			end(a)
 			a.up()
 			a.awaitDrafts(0)
 			a.world.Settle(a.Node, b.Node)
 			sync(a, b)
-			a.expect("t", strings.Repeat("secret", 50000))
+			a.expectOutput(`cat t* | grep -o secret | wc -l`, "50000\n")
 			b.expectOnlySaved(".lockboxignore")
+		})
+	}
+}
+
+// InnoDB makes a table's file so, and keeps it open.
+func TestAPrivateFileThatWasFsyncedGoesOnSyncingAfterAStop(t *testing.T) {
+	t.Parallel()
+	const fsyncLast, fsyncFirst = `os.write(f, b"one"); os.fsync(f)`, `os.fsync(f); os.write(f, b"one")`
+	stop := func(d *device) { d.Stop() }
+	for name, c := range map[string]struct {
+		code string
+		end  func(*device)
+	}{
+		"a kill":                 {fsyncLast, (*device).kill},
+		"a stop":                 {fsyncLast, stop},
+		"an fsync with no bytes": {fsyncFirst, stop},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := pair(t, "python3")
+			a.sh(`echo dump.sql > .lockboxignore`)
+			sync(a, b)
+			a.python(`f = os.open("table", os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600); ` + c.code)
+			c.end(a)
+			a.up()
+			a.awaitDrafts(0)
+			a.world.Settle(a.Node, b.Node)
+			a.sh(`printf two >> table`)
+			sync(a, b)
+			b.expect("table", "onetwo")
 		})
 	}
 }

@@ -1,6 +1,7 @@
 """In a folder with ignore rules, a program keeps its pid file open. It has made that with O_EXCL, and only its owner may read it.
 Promised: `sync` puts what has been written to open files on two devices.
 What happens: nothing tells the file from the next version of an ignored one, so it stays here, and `sync` fails until it is closed.
+So it is with a table that MariaDB has just made beside an ignored file.
 With CONTROL=1 anyone may read it."""
 
 from mount_lib import *

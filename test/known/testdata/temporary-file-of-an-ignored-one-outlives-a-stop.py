@@ -1,7 +1,7 @@
-"""A program saves an ignored file by way of a temporary one, and the device stops between its close and its rename.
+"""A program saves an ignored file by way of a temporary one, and the device stops between its fsync or close and its rename.
 Promised: an ignored file's bytes stay on their device.
 What happens: the temporary file has a name that no rule covers. It is synced after the next start.
-With CONTROL=1 the program has not closed it."""
+With CONTROL=1 the program has done neither."""
 
 from mount_lib import CONTROL, Program, sync, verdict, world
 
@@ -13,7 +13,7 @@ with world() as w:
     writer = Program()
     try:
         writer(f"import tempfile; fd, _ = tempfile.mkstemp(dir='{a.mount}'); os.write(fd, b'secret row' * 50000)")
-        writer("os.fsync(fd)" if CONTROL else "os.close(fd); os.fsync(os.open(os.path.dirname(_), os.O_RDONLY))")
+        writer("pass" if CONTROL else "os.fsync(fd)")
         a.stop(kill=True)
     finally:
         writer.end()
