@@ -20,6 +20,7 @@ import (
 var (
 	traced  = flag.Bool("shown", false, "have a town's story tell each change in what a device shows")
 	leftOut = flag.Uint64("without", 0, "a bit for each step that a town's schedule leaves out")
+	reroll  = flag.Int("reroll", 0, "how many throws to skip before a town's first unit is chosen, which any change to the product may shift")
 )
 
 // TestUnitsWithADepot has people make, change, move, nest and delete units on devices that meet now and then, or
@@ -57,6 +58,9 @@ const townSteps = 24
 func (s *townSchedule) play(seed, without uint64) {
 	s.note("%+v", s.climate)
 	s.slow = s.slowLinks
+	for range *reroll {
+		s.Uint64()
+	}
 	s.use(s.devices[0], true, func(u *user) { u.found(s.IntN(3)) })
 	s.level()
 	for step := range uint64(townSteps) {

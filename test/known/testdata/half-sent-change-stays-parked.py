@@ -2,4 +2,4 @@
 
 from replay import replay
 
-replay("parked: ", "go", "test", "./test/foldersim", "-run", "UnitsWithADepot$", "-args", "-seed", "16122532", "-without", "16777193", "-seeds", "1")
+replay("parked: ", "go", "test", "./test/foldersim", "-run", "UnitsWithADepot$", "-args", "-seed", "16122532", "-without", "16777193", "-reroll", "6", "-seeds", "1")
