@@ -108,6 +108,10 @@ func TestOnlyALastingQueueOfSmallWorkSwamps(t *testing.T) {
 			if s := b.State(); s != (State{Short: true, Calm: !small, Recovering: small}) {
 				t.Errorf("with no queue of kind %d left, it is %+v", kind, s)
 			}
+			time.Sleep(shortFor)
+			if s := b.State(); s != (State{Calm: !small, Recovering: small}) {
+				t.Errorf("a little later, it is %+v", s)
+			}
 			time.Sleep(recoveryTime)
 			if s := b.State(); s != (State{Calm: true}) {
 				t.Errorf("it stays %+v", s)

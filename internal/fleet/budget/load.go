@@ -61,7 +61,7 @@ func (l *load) swamps(came time.Time) bool {
 type State struct {
 	// Short says that some has lately had to wait long.
 	Short bool
-	// Calm says that no small work has.
+	// Calm says that no small work has, and that the budget is not recovering.
 	Calm bool
 	// Swamped says that small work has a long queue, and Recovering that it has yet to be calm for long since.
 	Swamped, Recovering bool
@@ -79,7 +79,7 @@ func (b *Budget) State() State {
 		}
 	}
 	return State{
-		Short: now.Sub(l.short) < shortFor, Calm: now.Sub(l.uneasy) >= shortFor && now.Sub(oldest) < calmWait,
+		Short: now.Sub(l.short) < shortFor, Calm: now.Sub(l.uneasy) >= shortFor && now.Sub(oldest) < calmWait && !l.recovering(),
 		Swamped: l.swamps(oldest), Recovering: l.recovering(),
 	}
 }
