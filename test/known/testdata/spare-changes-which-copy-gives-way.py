@@ -2,4 +2,4 @@
 
 from replay import replay
 
-replay("begins without", "go", "run", "./cmd/lockbox-lab", "sim", "--seed", "9400008537", "--seeds", "1", "--scene=tight-three")
+replay("begins without", "go", "run", "./cmd/lockbox-lab", "sim", "--seed", "9400022615", "--seeds", "1", "--scene=tight-three")
