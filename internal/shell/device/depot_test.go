@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lockbox/internal/base/disk"
+	"lockbox/internal/base/lane"
 	"lockbox/internal/base/must"
 	"lockbox/internal/replica"
 	"lockbox/internal/shell/clearance"
@@ -190,6 +191,29 @@ func TestUnitsChangedApartConflictWholeByWayOfADepot(t *testing.T) {
 				c.t.Errorf("%s: %+v", n.Name(), n.Status())
 			}
 			n.down()
+		}
+	})
+}
+
+type idleLink struct{}
+
+func (idleLink) Wake(lane.Lane) {}
+func (idleLink) Reset()         {}
+
+func TestAStopWaitsForADepotWhileAHubAnswers(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, b := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		a.Replica().ConnectDepot("another", idleLink{}).Close() // That ends the call, so it is between two keepers.
+		a.put("note", "the only copy", replica.Saved)
+		if a.Replica().Depot().Open > 0 {
+			c.t.Fatal("it has a depot already")
+		}
+		a.down()
+		b.up()
+		time.Sleep(time.Minute)
+		if _, err := b.Files().Stat(b.ctx(), "note"); err != nil {
+			c.t.Error(err)
 		}
 	})
 }
