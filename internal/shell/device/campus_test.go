@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,6 +45,8 @@ type campus struct {
 	cramped     atomic.Pointer[[]string]
 	crampedLess atomic.Int64 // more bytes that those have free
 	packsAway   atomic.Bool
+	// swamped, if set, is a hub that waits long for a processor.
+	swamped atomic.Pointer[string]
 
 	mu     sync.Mutex
 	hosts  int
@@ -75,6 +78,12 @@ func onCampus(t *testing.T, devices int, test func(*campus)) {
 		t.Cleanup(running.Wait)
 		for i, h := range hubs {
 			cfg := hub.Config{File: must.Get(c.helpdesk.Operator.HubConfig(addrs[i])), Disk: slowDisk{hubDisk{disk.Dir(t.TempDir()), c, addrs[i]}, &c.fsync}, Listen: addrs[i], Network: h}
+			cfg.Yield = func() {
+				runtime.Gosched()
+				if swamped := c.swamped.Load(); swamped != nil && *swamped == addrs[i] {
+					time.Sleep(time.Second)
+				}
+			}
 			running.Go(func() {
 				if err := hub.Run(t.Context(), cfg); err != nil {
 					t.Error(err)

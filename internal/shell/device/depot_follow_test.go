@@ -1,6 +1,7 @@
 package device
 
 import (
+	"crypto/rand"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -75,6 +76,24 @@ func TestTheWaitForAHubDoesNotRunOutWhileThereIsNoNetwork(t *testing.T) {
 		c.drop(func(from, to netip.AddrPort, _ bool) bool { return inside(from) != inside(to) })
 		if took := c.deposit(a, noteSize); took < clearance.Patience {
 			c.t.Errorf("the device deposited after %v, though no hub could vouch for its log", took)
+		}
+	})
+}
+
+func TestADeviceThatIsSentAwayAsksAgainBeforeItGivesTheDepotUp(t *testing.T) {
+	onCampus(t, 2, func(c *campus) {
+		a, _ := c.nodes[0], c.nodes[1].down()
+		time.Sleep(10 * time.Second)
+		own := a.Hub().Attached()
+		c.drop(func(from, to netip.AddrPort, _ bool) bool { return from.String() == a.cfg.Listen && to.String() != own })
+		c.swamped.Store(&own)
+		for data := make([]byte, 50_000); a.Replica().Depot().Open > 0; time.Sleep(100 * time.Millisecond) {
+			_, _ = rand.Read(data)
+			a.put(rand.Text(), string(data), replica.Saved)
+		}
+		c.swamped.Store(nil)
+		if err := a.Replica().AwaitDepot(c.t.Context()); err != nil {
+			c.t.Error(err)
 		}
 	})
 }
