@@ -18,7 +18,7 @@ import (
 const (
 	// quicLead is the least that QUIC has to itself, unless it failed last time. It covers a first packet that is lost.
 	quicLead = 300 * time.Millisecond
-	// A busy process adds its lag so many times, up to busyLead. It would only make TCP's handshake as late.
+	// Where UDP passes, a busy process adds its lag so many times, up to busyLead. It would only make TCP's handshake as late.
 	lagsInLead, busyLead = 30, 2 * time.Second
 	// dialDue is how long a keeper may take, before another is tried beside it.
 	dialDue = quicLead + 200*time.Millisecond
@@ -69,6 +69,12 @@ func (u *udpWays) noteHeard(heard bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.heard, u.blocked = heard, u.blocked && !heard
+}
+
+func (u *udpWays) hasHeard() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.heard
 }
 
 // noteOutrun says that TCP has answered first, though QUIC had a lead.
@@ -163,13 +169,21 @@ func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	way, began := c.udp.of(keeper), time.Now()
-	lead := way.lead()
-	if !way.silent {
-		lead += min(lagsInLead*c.cfg.Gate.LastLag(), busyLead)
-	}
-	pipe, err := firstPipe(ctx, lead,
-		func(ctx context.Context) (*wire.Pipe, error) { return c.DialDepotByQUIC(ctx, keeper) },
+	byQUIC, ended := context.WithCancel(ctx)
+	defer ended()
+	pipe, err := firstPipe(ctx, way.lead(),
 		func(ctx context.Context) (*wire.Pipe, error) {
+			pipe, err := c.DialDepotByQUIC(ctx, keeper)
+			if err != nil {
+				ended()
+			}
+			return pipe, err
+		},
+		func(ctx context.Context) (*wire.Pipe, error) {
+			if !way.silent && c.udp.hasHeard() {
+				defer context.AfterFunc(ctx, ended)()
+				pace.Sleep(byQUIC, min(lagsInLead*c.cfg.Gate.LastLag(), busyLead))
+			}
 			pipe, err := c.DialDepotByTCP(ctx, keeper)
 			if timeout, ok := errors.AsType[net.Error](err); err != nil && (!ok || !timeout.Timeout()) {
 				cancel() // The hub is down, and UDP would show that only by its silence.
@@ -177,7 +191,7 @@ func (c *Client) DialDepot(ctx context.Context, keeper org.Hub) (*wire.Pipe, err
 			return pipe, err
 		})
 	if err == nil && pipe.Lanes() == nil && !way.silent {
-		c.udp.noteOutrun(keeper, time.Since(began) > 2*lead)
+		c.udp.noteOutrun(keeper, time.Since(began) > 2*way.lead())
 	}
 	return pipe, err
 }
