@@ -30,7 +30,7 @@ The profile of a restart is flat. I did not make devices that nobody waits for y
 | Change | By itself |
 |---|---|
 | With sites, the keeper in the next site is dialled beside a hub whose handshake is overdue by two round trips and 0.1 s. So is its depot. | Below |
-| A new session deposits fresh saves at once. It used to hold them for 2 s if a hub listed a member, which may just have fallen asleep. | In a small `two-shores`, saves over 1 s that had only that wait or the hold fell from 23 to 13. |
+| A new session deposits fresh saves at once. It used to hold them for 2 s if a hub listed a member, which may just have fallen asleep. | In a small `two-shores`, saves over 1 s that had only that wait or the hold fell from 23 to 13, in one run each. |
 | A late keeper is left, though its kernel answers, if the device has lost that hub too. | Not measured alone |
 
 Those dials are optional, so a busy hub drops them before the handshake, and a device makes them only if its own process is idle. That is what was missing when [this was last turned down](a-lost-region.md#not-built).
