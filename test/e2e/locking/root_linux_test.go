@@ -296,7 +296,7 @@ func TestARotationHidesNoEarlierLoss(t *testing.T) {
 	o.emptyHubs()
 	o.start(o.laptop)
 	nextSecond()
-	o.rotate(0)
+	o.rotate(3) // Sam has yet to refill the hub.
 	var roots admin.Roots
 	if r := o.Admin.Try(nil, "--json", "admin", "root"); json.Unmarshal([]byte(r.Stdout), &roots) != nil || roots.OldShares != 2 {
 		t.Errorf("with the desktop's ticket lost, `admin root` gives %+v", r)
