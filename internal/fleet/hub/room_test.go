@@ -27,7 +27,7 @@ func TestARoomJudgesAgainIfItsLogMoves(t *testing.T) {
 	if err = errors.Join(err, leave.Sign(key)); err != nil {
 		t.Fatal(err)
 	}
-	r, judged := &room{store: new(store)}, make(chan *circle.Log)
+	r, judged := &room{store: &store{peers: new(peers)}}, make(chan *circle.Log)
 	r.current.Store(&dossier.Dossier{Log: log})
 
 	r.mu.Lock()
