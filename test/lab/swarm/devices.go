@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -49,8 +47,7 @@ func (r *Run) playAdmin(ctx context.Context) error {
 		if due, evicted, _ := r.due(circle); evicted {
 			evictions.Go(func() {
 				until(ctx, due)
-				for r.Patient && !r.hasAttached(circle) && pace.Sleep(ctx, r.Step) {
-				}
+				r.awaitMark(ctx, evictable(circle))
 				// Only the hubs' faults explain a refusal.
 				accepted := evict(ctx, a, circle)
 				for !accepted && r.Patient && time.Now().After(r.at(pauseAt)) && time.Now().Before(r.end()) && pace.Sleep(ctx, time.Second) {
@@ -61,18 +58,9 @@ func (r *Run) playAdmin(ctx context.Context) error {
 		}
 	}
 	evictions.Wait()
+	r.setMark(evictionsEnded)
 	until(ctx, r.end())
 	return f.write(r.Out, "admin")
-}
-
-// attachedMark is the file by which the devices' process tells the admin's that a circle has reached the hubs.
-func (r *Run) attachedMark(circle int) string {
-	return filepath.Join(r.Homes, fmt.Sprint("attached-", circle))
-}
-
-func (r *Run) hasAttached(circle int) bool {
-	_, err := os.Stat(r.attachedMark(circle))
-	return err == nil
 }
 
 func evict(ctx context.Context, a *admin.Admin, circle int) (accepted bool) {
@@ -175,6 +163,9 @@ func (r *Run) Devices(ctx context.Context, process int) error {
 	for circle := process; circle < r.Circles; circle += r.processes() {
 		own = append(own, circle)
 	}
+	for hub := range r.Hubs {
+		r.awaitMark(ctx, hubUp(hub))
+	}
 	enrolments, err := r.enrol(own)
 	if err != nil {
 		return err
@@ -187,15 +178,16 @@ func (r *Run) Devices(ctx context.Context, process int) error {
 			return err
 		}
 		circles.Go(func() {
-			r.playCircle(ctx, circle, members, lost)
-			r.judge(&f, circle, members, lost)
+			returned := r.playCircle(ctx, circle, members, lost)
+			r.judge(&f, circle, members, lost, returned)
 		})
 	}
 	circles.Wait()
 	return f.write(r.Out, fmt.Sprint("devices", process))
 }
 
-func (r *Run) playCircle(ctx context.Context, circle int, members []*member, lost *hubtest.Device) {
+// playCircle returns when the blackout ended.
+func (r *Run) playCircle(ctx context.Context, circle int, members []*member, lost *hubtest.Device) (returned time.Time) {
 	start := func() {
 		for _, m := range members {
 			m.Start(ctx, link.TCP{})
@@ -207,10 +199,7 @@ func (r *Run) playCircle(ctx context.Context, circle int, members []*member, los
 		before, _ := m.around(time.Now())
 		return before.hub == ""
 	}
-	for r.Patient && slices.ContainsFunc(members, unattached) && time.Now().Before(r.end()) && pace.Sleep(ctx, r.Step) {
-	}
-	if r.Patient {
-		_ = os.WriteFile(r.attachedMark(circle), nil, 0o600) // Without it, the circle's eviction is reported as never made.
+	for r.Patient && slices.ContainsFunc(members, unattached) && r.linger(ctx) {
 	}
 	_, evicted, away := r.due(circle)
 	if away {
@@ -218,21 +207,26 @@ func (r *Run) playCircle(ctx context.Context, circle int, members []*member, los
 		for _, m := range members {
 			m.Stop()
 		}
-		until(ctx, r.at(returnAt))
+	}
+	r.setMark(evictable(circle))
+	returned = r.returnTime(ctx)
+	if away {
+		until(ctx, returned)
 		start()
 	}
 	behind := func(m *member) bool {
-		_, back := m.around(r.at(returnAt))
+		_, back := m.around(returned)
 		return back.hub == "" || evicted && m.Log().Live(lost.ID)
 	}
 	if !r.Patient {
 		until(ctx, r.end())
 	}
-	for time.Now().Before(r.end()) && slices.ContainsFunc(members, behind) && pace.Sleep(ctx, r.Step) {
+	for slices.ContainsFunc(members, behind) && r.linger(ctx) {
 	}
+	return returned
 }
 
-func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Device) {
+func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Device, returned time.Time) {
 	var seen time.Time
 	due, evicted, away := r.due(circle)
 	for _, m := range members {
@@ -244,9 +238,9 @@ func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Dev
 		if before, after := m.around(r.at(freezeAt)); before.hub == r.hubAddr(1, 0) {
 			f.wait("freeze to another hub, ms", r.at(freezeAt), after.at, after.hub != "")
 		}
-		_, back := m.around(r.at(returnAt))
+		_, back := m.around(returned)
 		if !r.NoBlackout {
-			f.wait("hubs' return to attached, ms", r.at(returnAt), back.at, back.hub != "")
+			f.wait("hubs' return to attached, ms", returned, back.at, back.hub != "")
 		}
 		if away {
 			f.wait("attached to seen, after the blackout, ms", back.at, m.ChangedAt(), !m.Log().Live(lost.ID))
@@ -257,7 +251,7 @@ func (r *Run) judge(f *figures, circle int, members []*member, lost *hubtest.Dev
 	}
 	all := !slices.ContainsFunc(members, func(m *member) bool { return m.Log().Live(lost.ID) })
 	if away {
-		f.wait("hubs' return to seen, ms", r.at(returnAt), seen, all)
+		f.wait("hubs' return to seen, ms", returned, seen, all)
 	} else if evicted {
 		f.wait("eviction to seen, ms", due, seen, all)
 	}

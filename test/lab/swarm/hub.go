@@ -111,10 +111,11 @@ func (r *Run) playHub(ctx, tail context.Context, hub int) error {
 		return err
 	}
 	defer func() { h.kill() }()
-	restart := func(down, up int) error {
-		until(ctx, r.at(down))
-		h.kill()
-		until(ctx, r.at(up))
+	for r.Patient && h.metric("ready") != 1 && r.linger(ctx) {
+	}
+	r.setMark(hubUp(hub))
+	restart := func(at time.Time) error {
+		until(ctx, at)
 		next, err := r.startHub(ctx, hub, log)
 		if err == nil {
 			h = next
@@ -138,7 +139,9 @@ func (r *Run) playHub(ctx, tail context.Context, hub int) error {
 	case 1:
 		err = h.freeze(ctx, r.at(freezeAt), r.at(thawAt))
 	case 2:
-		if err = restart(refillAt, refillAt+2); err == nil {
+		until(ctx, r.at(refillAt))
+		h.kill()
+		if err = restart(r.at(refillAt + 2)); err == nil {
 			h.refill(ctx, &f, "one hub emptied", r.at(awayAt))
 			f.add("one hub emptied: circles when ready", h.metric("circles"))
 		}
@@ -147,7 +150,11 @@ func (r *Run) playHub(ctx, tail context.Context, hub int) error {
 		until(ctx, r.end().Add(time.Second))
 		return errors.Join(err, f.write(r.Out, name))
 	}
-	if err = errors.Join(err, restart(killAt, returnAt)); err != nil {
+	until(ctx, r.at(killAt))
+	r.awaitMark(ctx, evictionsEnded)
+	h.kill()
+	r.setMark(hubDown(hub))
+	if err = errors.Join(err, restart(r.returnTime(ctx))); err != nil {
 		return err
 	}
 	h.refill(tail, &f, "blackout", r.end())

@@ -53,9 +53,10 @@ type Setting struct {
 	Tail        time.Duration `default:"45s" help:"How long the run goes on after the blackout."`
 	NoBlackout  bool          `help:"End before the blackout, in which devices that share cores may starve each other."`
 	Step        time.Duration `default:"1s" hidden:""`
-	// Patient is for one machine that may be too busy to keep to the script. The admin
-	// waits for a circle to attach before evicting from it, and tries again if the hubs' faults
-	// have begun. The run ends as soon as every device is back, so that Tail can be long.
+	// Patient is for one machine that may be too busy to keep to the script. Enrolments
+	// wait for the hubs, each eviction for its circle, and the blackout for the evictions: see mark.
+	// The admin tries an eviction again if the hubs' faults have begun.
+	// The run ends as soon as every device is back, so that Tail can be long.
 	Patient bool   `hidden:""`
 	Dir     string `required:"" type:"path" help:"The organisation that prepare makes, copied to every machine."`
 }
