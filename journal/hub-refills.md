@@ -53,6 +53,7 @@ On a fake clock, with 3 hubs 150 ms apart and 1,000 circles, each with a standby
 |---|---|---|---|---|---|---|
 | After | 47, 48 | 13, 26 | 39, 52 | 37, 52 | 36, 66 | Mean 42 |
 
+The final build passed with a sixth seed, after 23 and 48 s. With nine labs on the same three cores, that seed had three devices wait over 30 s.
 Seeds differ by more than the builds. If the difference is real, a likely cause is that each bulk visit to a hub without the log has it fetch that from both keepers.
 
 ## Other costs
