@@ -109,8 +109,8 @@ func (r *Replica) differencesAmong(waiting causal.Set) (found Differences) {
 	return found
 }
 
-// InsistOnDeposits has each wait for Deposited send the rest of its edits, at any size and on any link, until
-// end is called. Such a wait fails as soon as that cannot help.
+// InsistOnDeposits has each wait for Deposited send the rest of its edits, and the files whose other copies have
+// been forgotten, at any size and on any link, until end is called. Such a wait fails as soon as that cannot help.
 func (r *Replica) InsistOnDeposits() (end func()) {
 	r.mu.Do(func() { r.depot.insisting++ })
 	return func() { r.mu.Do(func() { r.depot.insisting-- }) }
@@ -138,9 +138,9 @@ func (r *Replica) awaitDeposit(t *Receipt, level Level) error {
 	if level != Deposited || d.insisting == 0 {
 		return nil
 	}
-	if !d.insisted.Includes(needed) {
-		d.insisted.AddAll(needed)
-		if s != nil && len(s.deferred) > 0 {
+	if fresh := needed.Minus(d.insisted); len(fresh) > 0 {
+		d.insisted.AddAll(fresh)
+		if s != nil && (len(s.deferred) > 0 || d.presumesAny(fresh.Intersect(s.stock.Scarce))) {
 			d.reconsider()
 		}
 	}
@@ -148,6 +148,16 @@ func (r *Replica) awaitDeposit(t *Receipt, level Level) error {
 		return nil
 	}
 	return s.whyUnfit(needed)
+}
+
+// presumesAny reports whether one of some contents is kept back for a member whose copies have been forgotten.
+func (d *depot) presumesAny(among causal.Set) bool {
+	for _, m := range d.members {
+		if len(among.Intersect(m.MayHave())) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // whyUnfit returns the reason if one of some versions cannot be deposited until another member has been on.

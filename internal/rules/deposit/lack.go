@@ -59,6 +59,8 @@ type Stock struct {
 	Scarce, Held causal.Set
 	// Spent has the contents that have been seen in the depot, and are no longer there.
 	Spent causal.Set
+	// Awaited has those of the Scarce that a command has waited to see deposited.
+	Awaited causal.Set
 }
 
 // Lacks returns the part of a stock that is to be deposited for the member, beside what waits for it.
@@ -76,7 +78,7 @@ func (m *Member) Lacks(report *copies.Report, s *Stock, waiting *Cover) Goods {
 	}
 	g.Headers.AddAll(m.Envelopes.Intersect(s.Headers).Intersect(s.Bodies))
 	if m.forgotten && !m.Filling { // The whole folder looks thin, and is not called safe meanwhile.
-		g.Content = g.Content.Minus(m.Before.Minus(s.Lone))
+		g.Content = g.Content.Minus(m.Before.Minus(s.Lone).Minus(s.Awaited))
 	} else if !m.CutShort {
 		g.Content = g.Content.Minus(m.Before.Minus(s.Thin).Minus(m.Content).Minus(has.Headers))
 	}

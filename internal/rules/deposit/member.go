@@ -54,10 +54,18 @@ func (m *Member) Meet(nonce copies.Nonce) {
 func (m *Member) Reported() { m.Hearsay, m.most = nil, nil }
 
 // Forget is called when the member's copies have been struck from its report, until it tells of them
-// again. The synced contents that it may have are not deposited for it meanwhile.
+// again. The synced contents that it may have are meanwhile deposited for it only if a command waits for them.
 func (m *Member) Forget(nonce copies.Nonce, mayHave causal.Set) {
 	m.Meet(nonce)
 	m.forgotten, m.Before = true, m.Before.Union(mayHave)
+}
+
+// MayHave returns those contents, until it has told of them.
+func (m *Member) MayHave() causal.Set {
+	if !m.forgotten {
+		return nil
+	}
+	return m.Before
 }
 
 // Greeted takes the nonce and the time that the member has given in a flow.
