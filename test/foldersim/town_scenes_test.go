@@ -261,6 +261,20 @@ func TestALookKeepsNoMovedRepositoryFromBeingRefilled(t *testing.T) {
 	})
 }
 
+func TestARefillShowsOnlyWithTheLookThatHasKeptItsIndex(t *testing.T) {
+	townScene(t, climate{size: 3, history: "full"}, func(s *townSchedule, a, b *device) {
+		s.slow = true
+		s.use(a, true, func(u *user) { u.remove("p/.git") })
+		s.use(b, false, func(u *user) {
+			u.move("p/.git", ".git")
+			u.look(".git")
+		})
+		s.turn(a)
+		s.turn(b)
+		s.turn(s.devices[2])
+	}, 84, 95, 101)
+}
+
 func TestASideThatOnlyDeletedTheLatestFileIsKept(t *testing.T) {
 	for name, before := range map[string]func(s *townSchedule, a *device){
 		"a new file": func(*townSchedule, *device) {},

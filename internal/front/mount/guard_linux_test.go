@@ -108,7 +108,7 @@ os.write(f, b"secret" * 50000)`)
 			a.awaitDrafts(0)
 			a.world.Settle(a.Node, b.Node)
 			sync(a, b)
-			a.expectOutput(`cat t* | grep -o secret | wc -l`, "50000\n")
+			a.expectFiles(".", "dump.sql\n", strings.Repeat("secret", 50000))
 			b.expectOnlySaved(".lockboxignore")
 		})
 	}

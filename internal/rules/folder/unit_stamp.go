@@ -383,6 +383,9 @@ func (s *stamping) finish(c *unitChange) error {
 	if c.last != (causal.Dot{}) && !s.t.Waiting.Has(c.last) {
 		follows = []causal.Dot{c.last}
 	}
+	if c.real && c.seal.Deleted {
+		follows = append(follows, s.looksLeftIn(c)...)
+	}
 	last := c.drafts[len(c.drafts)-1]
 	if c.real && (inParts || s.born[c.top.id]) {
 		note := Draft{Meta: noteOf(c.top.id), Follows: follows, Added: true}
@@ -438,6 +441,20 @@ func (s *stamping) restateLooks(c *unitChange) {
 			}
 		}
 	}
+}
+
+// looksLeftIn returns the looks that have outlived a unit's deletion, and that its next state keeps.
+// No earlier version stands in for one on a device that has yet to get it.
+func (s *stamping) looksLeftIn(c *unitChange) (looks []causal.Dot) {
+	if !s.t.hasOnlyLooks(c.top) {
+		return nil
+	}
+	for _, v := range (View{t: s.t}).versionsIn(c.top.self[:]) {
+		if v.isLook() && v.Role == Edit && !s.replaced.Has(v.Dot) && !s.t.lacksContent(v) {
+			looks = append(looks, v.Dot)
+		}
+	}
+	return looks
 }
 
 func (s slot) has(v *Version) bool {
