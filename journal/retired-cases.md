@@ -100,3 +100,4 @@ At 4754ce9f, 561 of the 565 scripts passed, with rescues on. Three are the first
 | `TestWhatFollowsALostVersionWaitsAgain` | That an overwrite which follows a lost save is held back. [Only deletions are](rescue-and-checkpoints.md#the-rules). | `TestAKeptSaveThatFollowsALostOneStays`, which wants the overwritten version in history on both devices | yes |
 | `TestAnEvictedStandbysTicketOutlastsItsPiecesByThirtyDays` | That pieces go at the eviction. [That stranded files](evicted-standbys.md). | `TestAnEvictedStandbysPiecesAndTicketOutlastItByThirtyDays` | yes |
 | The set-up of `TestACautiousTimeDoesNotCostALoneUserTheirFiles` | That the rescue refuses even where an earlier standby opens the files | The same test with no earlier standby, and `TestWhatARescueLeavesOutlastsTheThiefsStandbyAndPhrase` | yes |
+| `TestASyncedTemporaryFileOutlastsAStopAndIsNotSent` | That a private file which has had an fsync comes back ignored after a stop. [A database's new table then stopped syncing](bugs/fsynced-file-came-back-ignored.md). A temporary file in that state is now sent, which is an open bug. | `TestAnOpenTemporaryFileOutlastsAStopAndIsNotSent`, with no fsync, and `TestAPrivateFileThatWasFsyncedGoesOnSyncingAfterAStop` | yes |
