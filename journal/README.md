@@ -22,6 +22,7 @@ are those of the day; [the manual](../docs/architecture.md) describes the produc
 | Real machines | [Before a sleep](before-a-sleep.md), [providers, proxies, buckets and lists](company-services.md), [a lost region](a-lost-region.md), [busy links](busy-links.md), [the mount and its floor](the-mount-and-its-floor.md), [putting again](putting-again.md), [tests that assume a quick machine](tests-and-stalls.md) |
 | Release 0.4.0 | [Its goals](goals-of-0.4.md), [the figures of 0.3](figures-of-0.3.md), [cutting the manual](the-manuals-cut.md), [every change of each release](releases.md) |
 | Mending 0.4.0 | [Whole deposits](whole-deposits.md), [removing a hub](removing-a-hub.md), [failing stores](failing-stores.md), [stranded parcels](stranded-parcels.md), [unfinished files](unfinished-files.md), [dating a join](dating-a-join.md), [a revoked admin's grants](closing-a-revoked-admins-grants.md), [evictions in a burst](evictions-in-a-burst.md), [evicted standbys](evicted-standbys.md), [a rescue and checkpoints](rescue-and-checkpoints.md), [the lab's verdicts](the-labs-verdicts.md) |
+| The fleet's speed | [The whole fleet](the-whole-fleet.md), [the tail of a save](the-tail-of-a-save.md), [changing transports](changing-transports.md), [overload](overload.md), [hubs' refills](hub-refills.md), [what a device costs](what-a-device-costs.md), [classes of parcel](listing-classes.md), [arranging units](arranging-units.md), [walks at ten times the size](walks-at-ten-times.md) |
 | Checking | [The model](model.md), [the simulator](simulator.md), [real programs](real-programs.md), [stricter checks](stricter-checks.md), [the last seeds](last-seeds.md), [features in pairs](feature-pairs.md), [thieves at a return](thieves-at-the-return.md), [the lab](lab.md), [the fleet](fleet.md) and [its mass return](mass-return.md), [the outside check](outside-check.md), [one judge for both](one-judge.md), [real processes](real-process-tests.md), [power cuts](power-cuts.md), [the security review](security-review.md), [floods](floods.md), [the manual's caveats](caveats.md), [what the last fixes broke](last-fixes.md), [leads that nobody has followed](leads.md), [two liars](two-liars.md) |
 
 [`bugs/`](bugs) has a page for each fault that a check found: its symptom, its cause, what let it in, and the test that

@@ -54,3 +54,30 @@ All four were played again on 7e33fc7c, the last change to the code, with the sa
 
 Only the small files differ by more than the ranges. On a quieter machine they took 0.351 s (0.338 to 0.354), and 0.506 s (0.488 to 0.518) at 74e42cf9. Which fix costs that is not known.
 These rows have no hub, unit, cache or ignore rule, and read no other device's file on the mount. Most of the fixes are there, and most were not timed.
+
+## The fixes since 0.4.0
+
+fb07d6dc and 9b423dc2 were each timed three times, in turn, on an idle machine, with `lockbox-lab bench --dir /dev/shm --cores 8 --scale 0.25 save small mixed large`. The host was busy in the last run of the newer one.
+
+| Figure | fb07d6dc | 9b423dc2 |
+|---|---|---|
+| 4 KiB to synced, 300 ms apart, p50, ms | 2.11, 1.92, 2.05 | 2.05, 2.14, 2.08 |
+| The same, p99 | 4.6, 5.2, 3.2 | 4.0, 4.3, 5.2 |
+| 5 ms apart, p50 | 1.45, 1.58, 1.44 | 1.40, 1.46, 1.71 |
+| 5,000 small files on two devices, s | 0.27, 0.27, 0.30 | 0.28, 0.28, 0.28 |
+| 483 MB of mixed files | 1.18, 0.81, 0.88 | 0.89, 0.81, 1.16 |
+| 1 GB in four files | 1.83, 1.11, 1.19 | 1.34, 1.25, 2.94 |
+
+The ranges overlap. Large files may be a tenth slower.
+
+The mount was timed with `bench-mount --cores 8 --files 3000`, beside 43d2b8e7. Only two runs of each ended within the time that I had allowed, and no run of `path-depot-wake` did, so what the fixes cost a waking is not known from here.
+
+| Figure, ms | fb07d6dc | 43d2b8e7 |
+|---|---|---|
+| `cp -r` | 1,544, 1,926 | 2,184, 1,604 |
+| `ls -lR`, just mounted | 62, 60 | 88, 59 |
+| `rm -r` | 865, 1,205 | 812, 912 |
+| Write and fsync 1 GiB | 1,744, 2,190 | 1,837, 1,918 |
+| A 4 KiB save to synced, p50 | 3.5, 2.4 | 3.1, 2.5 |
+
+A repeated walk, which the kernel's shorter memory of names must slow, is in none of these rows.

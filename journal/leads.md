@@ -7,7 +7,6 @@ Those have no scripts, and were written before format 4. Leads about mechanisms 
 
 None has a script. These may let someone in, or lose work, and come from reading:
 
-- A standby's revival is valid under any admin's certificate, even a revoked one's, if a member delivers it. With an altered program, the phrase and an evicted standby's keys, that may be a way in.
 - A revoked admin's circle is let in if its user has a later enrolment that is unused. An altered admin program can set a suspension's turn to its maximum.
 - A stolen member can invent chains without bound. A bound needs honest chains to be retired first.
 - `admin revoke` in a restored home, with no hub in reach, revokes only the key that the backup knows.
@@ -18,7 +17,6 @@ None has a script. These may let someone in, or lose work, and come from reading
 - A rescue suspects a second standby whose share it cannot put together, and says nothing of a former standby's unreadable piece.
 - A device whose checkpoint is over 3 MiB writes no inventory. `status` says so.
 - `init --org --new-circle`, in a copy of a home that was made before its first start, may retract the original's device.
-- With no hub's word, an upgraded device whose log has changed since a loss takes an old member for a late one under `evict --since`, after a warning.
 - Before Linux 6.6, a partial read through a writable handle can pass for a reading, if the file is open already or has the size of a database.
 - The gap that a dropped plain file leaves in a unit is not noticed after a rebuild of the index, or on a device that joined later.
 - Two admin servers in one home may both act on one `Idempotency-Key`. A late repeat with no key can end a newer release, or undo another admin's quota.
@@ -26,21 +24,53 @@ None has a script. These may let someone in, or lose work, and come from reading
 Seen, mostly once:
 
 - `mv OPEN-FILE f; rm f` leaves another device's unread `f` only in history.
-- An unfinished copy overtakes its program's earlier files that wait for ignore rules. `get DIR` writes ignored files under their true names. With both `.env` and `.env.ignored-here-backup` in a folder, `put` of an export took the old backup for `.env`.
+- An unfinished copy overtakes its program's earlier files that wait for ignore rules. `get DIR` writes ignored files under their true names.
 - After a start, the old name of a file whose rename waits behind a large file still opens.
 - After a rename, an edit and a forced purge, `recover` brings the file back whole, and yet fails for it.
 - With one of three hubs down, a device that joined after an old eviction cannot `leave`.
 - An idle hub notices a failed store only at its next read or upload, and answers `/healthz` with 200 until then.
 - At 20 kB/s down, a rescued machine that is still fetching adds nothing to its inventory.
 - A repeat with no key of an approval that succeeded gets an error. A sign-on that is cut short in a home with an earlier circle's files needs `phrase --forgotten`.
-- Under the hub policy, a `join` that is repeated before the hubs have heard of its first try cannot open that try's keys, and is told that the code has been used. `TestTheSameCodeFinishesAJoinWhoseNetworkFailed` failed so once, on an overloaded machine. The cause is by reading.
 - bsdtar gets a doubled attribute from `GET /v1/tree` if its name has `=` or `%`.
-- On an overloaded machine, a read through a cache was cut short, on 0.4.0 too. A `put` on a device that had just started said that it had stopped, and `TestASmallSwarm` failed once. None is traced.
-- 10,000 evictions at once all landed in one run. With a ramp of 20 s, 3 to 5% were missed, which is not traced.
+- On an overloaded machine, a read through a cache was cut short, on 0.4.0 too. A `put` on a device that had just started said that it had stopped. Neither is traced.
 
 Of units: a state with no sum is not gated by a seal, and `verify` cannot judge it. A repository that is restored beside its former conflict copy is not in `conflicts`. The page offers to restore inside `.git`, and then refuses.
 
 The simulator never refills stranded parcels. Nothing has run under a cap on memory.
+
+## Left open by the work on the fleet's speed
+
+None has a script. These come from reading:
+
+- A hub that has yet to hear of a revocation takes that admin's revival of a standby, and the others take it from that hub.
+- `admin revoke`, run again, closes an admin's grants with no check for emptied hubs.
+- A device's clock that is over a minute slow lets a backdated join count from its date after an upgrade.
+- A title that fills the users' column and another, in a list of logins or devices with no blank row beside it, passes for a bad row.
+- `hubs site` with several addresses counts circles and not pieces. A standby that was lodged by a founding which has not started can have all its keepers moved at once.
+- When `recover` goes on at another keeper, its verdict may not name content that only the first had.
+- A new open file under a whitelist takes its name at `sync`. `t=$(mktemp); slow > $t; mv $t ignored` has no guard, since `mktemp` has closed the file.
+- After a lost index, a plain `sync` with nobody online waits out its timeout before it says so.
+- A refill of a unit does not wait for an index whose content the refiller lacks.
+- An inventory's batch drops its items in silence if the store has dropped chunks meanwhile, until the next session.
+- A circle of 33 or more, from joins made apart, refuses the rescue of one lost device, while `status` says that a rescue would work.
+- A sender with a bucket reads 4 MiB ahead for each visit, outside the budget.
+
+These were seen:
+
+- After `rm OPEN-FILE`, or `echo x > OPEN-FILE`, its synced bytes are in history only under the `unfinished` name. `lockbox cat` does not find a new file that is open on the mount, even after `sync`.
+- `mv OPEN f; mv f g` shows f's old bytes as g on other devices until the close. Open files whose names share 220 bytes share one `unfinished` name.
+- `status` takes 1 s, against 0.03 s in 0.4.0, while a program writes through a mapping of 200 MB. `put` of a changed tree from a new local path is two to four times slower than it was.
+- `put` of an ignored repository from an export, by its own directory, sent an empty `.git` to the other device.
+- A device that is briefly out of descriptors exits, and blames its disk. With the last other member just gone, a save waits five minutes for the inventory, and not 10 s.
+- With a hung bucket, `hubs remove` takes a minute to refuse. A rescue's counts of files can exceed the folder's.
+- With hubs and devices both starved, a read once failed for content that was in a swamped depot.
+- With 14 busy loops on its one core, the small swarm's devices once did not attach again in time.
+- On a long lossy link a refill may be slower than it was: 42 s against 32, over five noisy seeds.
+- A slow member that deposits for its author costs more than a dead one. A slow hub still relays, and a slow disk sends nobody away.
+- Seed 7132 of the simulator gives either of two digests.
+- A repeated export fails once an ignored file has become a directory, and keeps a copy of each ignored file that has changed. One ignored name of over 235 bytes that is exported alone is shortened.
+- Moving the directory of an open file into a unit leaves a spare `unfinished` copy there.
+- A rewrap of 20,000 files took 0.24 s, against 0.19 s in 0.4.0. `recover`'s memory has not been looked at.
 
 ## Left open by rescue, laptops and the fleet
 
@@ -51,7 +81,7 @@ The simulator never refills stranded parcels. Nothing has run under a cap on mem
 - A flood of small saves that is passed on over QUIC to a device with a download limit may delay its receipts, as it did over TCP.
 - Once, `verify` on a device from a backup called damaged a file that an evicted device had never finished sending (seed 8009). It is not traced.
 - The share that `status` gives of a file which has grown while it crosses in parts is too low.
-- Hubs with standbys have had no load test, nor a start with many inventories. A small run took 23% more CPU with them. A hub sends `Standbys` again though nothing has changed.
+- A start with many inventories has had no load test of its own. A hub sends `Standbys` again though nothing has changed.
 - A save after an import takes about 48 ms or over 130, with or without a standby. A farther depot may be chosen.
 - NetworkManager's script has run only from the .deb, on a wired link. On WinFsp, by reading, opening an absent database or waiting to catch up can still stall the drive.
 - Ignore rules add about 30% to the mount's work for a new file. At 200,000 files the page of deleted files, a search and any `pin` each take over a second.

@@ -27,3 +27,5 @@ The test drops the admin's log when the run exits well, so which of the two CI m
 The whole test then passed 4 of 4 times with `-race`, two at once on three cores beside 12 busy loops.
 
 **Limit.** In the one failure all six evictions were accepted, but only 28 of the 222 devices had attached again when the two minutes ended. Each hub had used a second of CPU and shed none. The likely reason, not traced, is that 222 handshakes in one process with a twentieth of a core time out and begin again.
+
+A second reader found the change as strict: the assertions and the last deadline are the same, and only a patient run waits for the marks.
