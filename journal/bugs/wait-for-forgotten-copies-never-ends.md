@@ -14,4 +14,4 @@ The test met it when the kill came after the root record had been written and be
 
 **Cost.** After a rebuild of the index, with every other device off, `sync --wait deposited` sends all that it cannot prove to be elsewhere, as far as the depot has room. Nothing more is sent unasked.
 
-**Test.** `TestAWaitDepositsWhatAMemberIsNoLongerKnownToHave` and `TestAWaitEndsIfWhatIsForgottenDoesNotFit`.
+**Test.** `TestAWaitDepositsWhatAMemberIsNoLongerKnownToHave` and `TestAWaitEndsIfWhatIsForgottenDoesNotFit`. They replace the script that showed this after a rebuilt index, which now passes.
